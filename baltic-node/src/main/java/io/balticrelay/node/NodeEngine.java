@@ -200,13 +200,9 @@ final class NodeEngine {
     subscriptions =
         new Subscriptions(
             store, diskReads, futures, followedChannels, deviceStream, messageFactory);
-    List<InetSocketAddress> namedContacts =
-        configuredContacts.stream()
-            .filter(InetSocketAddress::isUnresolved)
-            .collect(Collectors.toList());
     contactResolver =
         new ContactResolver(
-            namedContacts, protocol.getMembership(), scheduler, runtime.getDiskExecutor());
+            configuredContacts, protocol.getMembership(), scheduler, runtime.getDiskExecutor());
     contactResolver.startLookups();
     resources.push(
         new LanAnnouncer(settings.lanDiscovery, protocol.getMembership(), transport, scheduler));

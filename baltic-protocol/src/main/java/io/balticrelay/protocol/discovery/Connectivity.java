@@ -69,6 +69,7 @@ public final class Connectivity implements FrameDispatcher.ConnectionHandler {
   private final RouteDialer dialer;
   private final Invites invites;
   private final ContactClient client;
+  private final ContactSearch search;
   private final ContactService service;
   private boolean isOnline;
 
@@ -95,6 +96,7 @@ public final class Connectivity implements FrameDispatcher.ConnectionHandler {
     invites = new Invites(self, sessions, tickets, paths, isBlocked);
     client =
         new ContactClient(self, sessions, dispatcher, directory, exchange, paths, dialer, listener);
+    search = new ContactSearch(self, directory, client);
     service = new ContactService(self, sessions, dispatcher, exchange, tickets, listener);
     dispatcher.setConnectionHandler(this);
   }
@@ -167,6 +169,10 @@ public final class Connectivity implements FrameDispatcher.ConnectionHandler {
     return client;
   }
 
+  public ContactSearch getContactSearch() {
+    return search;
+  }
+
   public int getPendingHandshakeCount() {
     return tickets.getPendingCount();
   }
@@ -178,9 +184,13 @@ public final class Connectivity implements FrameDispatcher.ConnectionHandler {
 
   /** Adds a contact to the configured ones, until the process ends. */
   public void addContact(InetSocketAddress address) {
-    if (directory.addConfigured(address)) {
+    if (directory.addConfigured(address, true)) {
       client.onContactAdded();
     }
+  }
+
+  public void removeContact(InetSocketAddress address) {
+    directory.removeConfigured(address);
   }
 
   /** Adds an address that has been announced on the LAN. One beyond the LAN is ignored. */

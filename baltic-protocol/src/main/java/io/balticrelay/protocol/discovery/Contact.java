@@ -39,6 +39,7 @@ final class Contact {
   boolean isSuspected;
 
   long dialMillis = -1;
+  long replyMillis = -1;
   long retryMillis;
   NetworkProblem.@Nullable Cause failure;
 
@@ -46,6 +47,14 @@ final class Contact {
   int lanDialCount;
 
   long nextLanDialMillis;
+
+  /** Whether this configured address has been added after the start, as by a name's lookup. */
+  boolean isAddedLater;
+
+  /** The backoff of {@link ContactSearch} while this contact replies. */
+  int searchCount;
+
+  long nextSearchMillis;
 
   Contact(@Nullable MemberId member, boolean isOnLan) {
     this.member = member;
@@ -107,6 +116,11 @@ final class Contact {
     isSuspected = false;
     failureCount = 0;
     failure = null;
+  }
+
+  /** Returns whether the latest dial that has ended, or is overdue, has had no reply. */
+  boolean isSilent() {
+    return failure != null && failure != NetworkProblem.Cause.CONTACT_OVERLOADED;
   }
 
   void restartLanBackoff() {

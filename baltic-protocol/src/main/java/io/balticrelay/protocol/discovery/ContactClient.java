@@ -41,7 +41,7 @@ import org.jspecify.annotations.Nullable;
 public final class ContactClient implements SessionTable.Listener {
   static final int DIAL_TIMEOUT_MILLIS = 6000;
   static final int STANDBY_MILLIS = 90_000;
-  private static final int MAX_DIAL_COUNT = 48;
+  private static final int MAX_DIAL_COUNT = 72;
 
   /** How many contacts are raced in one round of entry. */
   private static final int RACE_COUNT = 4;
@@ -52,11 +52,20 @@ public final class ContactClient implements SessionTable.Listener {
   /** After this long without a link the network is probably down, and rounds no longer overlap. */
   private static final int EAGER_ENTRY_MILLIS = 30_000;
 
+  /**
+   * One in this many contacts is then being dialed at a time, so that all have a turn in about 21
+   * s.
+   */
+  private static final int CONTACTS_PER_OPEN_DIAL = 3;
+
   /** The links in each channel that a member wants on its LAN. */
   private static final int LAN_LINK_COUNT = 4;
 
   /** Between the dials of one LAN contact by a member that has links. */
   private static final Backoff LAN_BACKOFF = new Backoff(DIAL_TIMEOUT_MILLIS, 600_000);
+
+  /** Limits that backoff for a silent LAN contact, whose announcement is reported only once. */
+  private static final int SILENT_LAN_REDIAL_MILLIS = 20_000;
 
   private record Dial(Contact contact, Join.Purpose purpose, long startMillis) {}
 
@@ -164,17 +173,22 @@ public final class ContactClient implements SessionTable.Listener {
     nextEntryMillis = self.getTimeMillis() + ROUND_MILLIS;
     if (dialer.getExpectedPeers().isEmpty()) {
       for (List<Contact> group : List.of(directory.getContacts(), directory.getLanContacts())) {
-        int openCount =
-            isolatedMillis < EAGER_ENTRY_MILLIS
-                ? 0
-                : countDials(dial -> group.contains(dial.contact()));
+        int limit = RACE_COUNT;
+        if (isolatedMillis >= EAGER_ENTRY_MILLIS) {
+          int maxOpenCount = Math.max(RACE_COUNT, 1 + group.size() / CONTACTS_PER_OPEN_DIAL);
+          limit =
+              Math.min(limit, maxOpenCount - countDials(dial -> group.contains(dial.contact())));
+        }
         List<Contact> contacts = selectDialable(group);
         // The first round spreads the load over all contacts. Later ones prefer verified contacts.
         contacts.sort(
             Comparator.comparingLong(
                 contact -> getEntryCost(contact, isolatedMillis >= ROUND_MILLIS)));
         moveCarriersFirst(contacts);
-        dialFirst(contacts, RACE_COUNT - openCount, Join.Purpose.ENTER);
+        if (isolatedMillis >= DIAL_TIMEOUT_MILLIS) {
+          moveLastRepliedFirst(group, contacts);
+        }
+        dialFirst(contacts, limit, Join.Purpose.ENTER);
       }
     } else {
       nextEntryMillis -= ROUND_MILLIS * 3 / 4;
@@ -212,6 +226,16 @@ public final class ContactClient implements SessionTable.Listener {
     }
   }
 
+  /** The contact of {@code group} that replied last is the likeliest to be running. */
+  private static void moveLastRepliedFirst(List<Contact> group, List<Contact> dialable) {
+    if (!dialable.isEmpty()) {
+      Contact last = Collections.max(group, Comparator.comparingLong(each -> each.replyMillis));
+      if (last.replyMillis >= 0 && dialable.remove(last)) {
+        dialable.add(0, last);
+      }
+    }
+  }
+
   /** A contact exchanges its directory with others, and a laptop stays connected to one of them. */
   private void dialInBackground() {
     PeerDescriptor own = self.getDescriptor();
@@ -237,7 +261,11 @@ public final class ContactClient implements SessionTable.Listener {
   /** Dials the LAN contacts that may carry a channel in which this member wants LAN links. */
   private void dialLanContacts() {
     List<Contact> contacts = directory.getLanContacts();
-    contacts.removeIf(contact -> contact.nextLanDialMillis > self.getTimeMillis());
+    contacts.removeIf(
+        contact ->
+            contact.nextLanDialMillis > self.getTimeMillis()
+                && !(contact.isSilent()
+                    && self.getTimeMillis() - contact.dialMillis >= SILENT_LAN_REDIAL_MILLIS));
     if (contacts.isEmpty()) {
       return;
     }
@@ -352,10 +380,11 @@ public final class ContactClient implements SessionTable.Listener {
     return dialable;
   }
 
-  private void dialLeastRecent(List<Contact> contacts, int limit) {
+  /** Probes up to {@code limit} of {@code contacts}, and returns those. */
+  List<Contact> dialLeastRecent(List<Contact> contacts, int limit) {
     List<Contact> dialable = selectDialable(contacts);
     dialable.sort(Comparator.comparingLong(contact -> contact.dialMillis));
-    dialFirst(dialable, limit, Join.Purpose.PROBE);
+    return dialable.subList(0, dialFirst(dialable, limit, Join.Purpose.PROBE));
   }
 
   /** Dials up to {@code limit} of {@code contacts}, from the front, and returns how many. */
@@ -535,6 +564,7 @@ public final class ContactClient implements SessionTable.Listener {
       if (contact != null) {
         contact.recordSuccess();
         contact.dialMillis = dial.startMillis();
+        contact.replyMillis = nowMillis;
         contact.retryMillis = isOverloaded ? nowMillis + reply.retryAfterMillis() : 0;
         contact.failure = isOverloaded ? NetworkProblem.Cause.CONTACT_OVERLOADED : null;
       }

@@ -48,7 +48,7 @@ final class ContactDirectory {
             self,
             STATE_KEY,
             writer -> writer.writeList(listPersistentContacts(), Contact::writeTo));
-    configured.forEach(this::addConfigured);
+    configured.forEach(address -> addConfigured(address, false));
     List<Contact> stored =
         StoredValue.readVersioned(
             self.getStore(),
@@ -125,10 +125,16 @@ final class ContactDirectory {
   }
 
   /** Adds a configured address. Returns whether it is new. */
-  boolean addConfigured(InetSocketAddress address) {
+  boolean addConfigured(InetSocketAddress address, boolean isAddedLater) {
     Contact contact = new Contact(null, false);
     contact.addresses.add(address);
+    contact.isAddedLater = isAddedLater;
     return configuredContacts.putIfAbsent(address, contact) == null;
+  }
+
+  /** Removes a configured address. A public member that is known at it keeps its entry. */
+  void removeConfigured(InetSocketAddress address) {
+    configuredContacts.remove(address);
   }
 
   /**

@@ -9,7 +9,9 @@ import io.balticrelay.protocol.overlay.PeerDescriptor;
 import io.balticrelay.protocol.port.PathStatistics;
 import io.balticrelay.protocol.wire.Frame;
 import io.balticrelay.protocol.wire.Lane;
+import java.net.InetSocketAddress;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +23,11 @@ final class ActiveLink implements Neighbor {
    * @param root null if this member has not seen the certificate of {@code anchor}
    */
   record PeerRoot(
-      @Nullable MemberId root, long anchor, int distance, boolean isDiscoveryComplete) {}
+      @Nullable MemberId root,
+      long anchor,
+      int distance,
+      boolean isDiscoveryComplete,
+      List<InetSocketAddress> silentContacts) {}
 
   final Session session;
   final String brokerName;

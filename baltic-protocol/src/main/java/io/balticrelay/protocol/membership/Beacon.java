@@ -1,8 +1,12 @@
 package io.balticrelay.protocol.membership;
 
+import io.balticrelay.protocol.discovery.ContactSearch;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.wire.WireReader;
+import io.balticrelay.protocol.wire.WireWriter;
 import io.balticrelay.protocol.wire.schema.MembershipSchema;
+import java.net.InetSocketAddress;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param distance the cost of the sender's route to the root
  * @param isDiscoveryComplete whether the sender expects no other component of the channel
  * @param certificate omitted if the receiver has sent a beacon with the same anchor
+ * @param silentContacts in a directory's scope, the contacts that do not reply to the root
  */
 public record Beacon(
     ChannelId scope,
@@ -21,9 +26,22 @@ public record Beacon(
     long token,
     int distance,
     boolean isDiscoveryComplete,
-    @Nullable RootCertificate certificate) {
+    @Nullable RootCertificate certificate,
+    List<InetSocketAddress> silentContacts) {
   /** The distance of a member that has no route. */
   static final int MAX_DISTANCE = 127;
+
+  /** Creates a beacon that reports no silent contact. */
+  public Beacon(
+      ChannelId scope,
+      long anchor,
+      int counter,
+      long token,
+      int distance,
+      boolean isDiscoveryComplete,
+      @Nullable RootCertificate certificate) {
+    this(scope, anchor, counter, token, distance, isDiscoveryComplete, certificate, List.of());
+  }
 
   static Beacon fromProto(MembershipSchema.Beacon fields) {
     return new Beacon(
@@ -33,7 +51,8 @@ public record Beacon(
         fields.getToken(),
         WireReader.requireCount("distance", fields.getDistance(), MAX_DISTANCE),
         !fields.getIsDiscovering(),
-        fields.hasCertificate() ? RootCertificate.fromProto(fields.getCertificate()) : null);
+        fields.hasCertificate() ? RootCertificate.fromProto(fields.getCertificate()) : null,
+        WireReader.decodeAddresses(fields.getSilentContacts(), ContactSearch.MAX_REPORTED_COUNT));
   }
 
   MembershipSchema.Beacon toProto() {
@@ -47,6 +66,9 @@ public record Beacon(
             .setIsDiscovering(!isDiscoveryComplete);
     if (certificate != null) {
       fields.setCertificate(certificate.toProto());
+    }
+    if (!silentContacts.isEmpty()) {
+      fields.setSilentContacts(WireWriter.encodeAddresses(silentContacts));
     }
     return fields.build();
   }

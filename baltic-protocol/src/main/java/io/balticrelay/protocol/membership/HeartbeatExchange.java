@@ -247,6 +247,7 @@ final class HeartbeatExchange {
               hash
                   + election.getRoot(beacon.scope()).value()
                   + 2L * beacon.distance()
+                  + ((long) beacon.silentContacts().hashCode() << Byte.SIZE)
                   + (beacon.isDiscoveryComplete() ? 1 : 0));
     }
     return hash;

@@ -33,6 +33,9 @@ public interface Membership {
   /** Adds a contact to the configured ones, until the process ends. */
   void addContact(InetSocketAddress address);
 
+  /** Removes a contact from the configured ones. It stays known if it has been learned too. */
+  void removeContact(InetSocketAddress address);
+
   /** Adds an address that a member has announced on the LAN. One beyond the LAN is ignored. */
   void addLanContact(InetSocketAddress address);
 

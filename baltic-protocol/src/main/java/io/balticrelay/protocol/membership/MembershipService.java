@@ -499,6 +499,11 @@ public final class MembershipService implements Membership, Overlay {
   }
 
   @Override
+  public void removeContact(InetSocketAddress address) {
+    connectivity.removeContact(address);
+  }
+
+  @Override
   public void addLanContact(InetSocketAddress address) {
     connectivity.addLanContact(address);
   }

@@ -2,6 +2,7 @@ package io.balticrelay.protocol.membership;
 
 import io.balticrelay.protocol.discovery.Connectivity;
 import io.balticrelay.protocol.discovery.ContactClient;
+import io.balticrelay.protocol.discovery.ContactSearch;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.link.Backoff;
@@ -13,6 +14,7 @@ import io.balticrelay.protocol.signaling.Offer;
 import io.balticrelay.protocol.signaling.Refusal;
 import io.balticrelay.protocol.signaling.Route;
 import io.balticrelay.protocol.signaling.RouteDialer;
+import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -34,8 +36,9 @@ import org.jspecify.annotations.Nullable;
  * simultaneous joins form them.
  *
  * <ul>
- *   <li><b>The membership.</b> Its roots and some of their neighbors probe contacts, and every
- *       member that has dialed a contact compares roots with it. Different roots lead to a link.
+ *   <li><b>The membership.</b> Its roots and some of their neighbors probe contacts, and all
+ *       members {@link ContactSearch dial the silent ones}. Every member that has dialed a contact
+ *       compares roots with it. Different roots lead to a link.
  *   <li><b>A channel.</b> Each component is registered at both {@link ChannelDirectory directories}
  *       by its root and by a backup root, which link to the other components and once to each
  *       archive. No contact is involved, and no single member is necessary.
@@ -124,6 +127,7 @@ final class PartitionRepair {
   private final RootElection election;
   private final RouteDialer dialer;
   private final ContactClient contacts;
+  private final ContactSearch contactSearch;
   private final Consumer<ChannelId> completionListener;
   private final List<DirectoryClient> directories = new ArrayList<>();
   private final Map<ChannelId, Discovery> discoveries = new LinkedHashMap<>();
@@ -148,6 +152,7 @@ final class PartitionRepair {
     this.election = election;
     this.dialer = connectivity.getDialer();
     this.contacts = connectivity.getContacts();
+    this.contactSearch = connectivity.getContactSearch();
     this.completionListener = completionListener;
     Scopes.DIRECTORIES.forEach(scope -> directories.add(new DirectoryClient(scope)));
   }
@@ -233,7 +238,22 @@ final class PartitionRepair {
     directories.forEach(directory -> directory.table.onTick());
     if (activeView.hasAliveLink(Scopes.MEMBERSHIP)) {
       probeContacts();
+      searchSilentContacts();
     }
+  }
+
+  private void searchSilentContacts() {
+    // A new root has not probed yet, and its failures may be old.
+    boolean isReporter =
+        Scopes.DIRECTORIES.stream()
+            .anyMatch(
+                scope ->
+                    election.isRoot(scope) && election.isStable(scope, COMPARABLE_ROOT_MILLIS));
+    election.setSilentContacts(isReporter ? contactSearch.listSilentAddresses() : List.of());
+    Set<InetSocketAddress> reportedAddresses = new HashSet<>();
+    Scopes.DIRECTORIES.forEach(
+        scope -> reportedAddresses.addAll(election.getSilentContacts(scope)));
+    contactSearch.dialSilentContacts(reportedAddresses);
   }
 
   private void probeContacts() {

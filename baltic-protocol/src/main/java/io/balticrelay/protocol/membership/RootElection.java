@@ -9,6 +9,7 @@ import io.balticrelay.protocol.overlay.CongestionLevel;
 import io.balticrelay.protocol.overlay.NatType;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
 import io.balticrelay.protocol.port.Counter;
+import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -93,6 +94,7 @@ final class RootElection {
   private final Predicate<MemberId> isRevoked;
   private final Consumer<ChannelId> changeListener;
   private final Map<ChannelId, Election> elections = new LinkedHashMap<>();
+  private List<InetSocketAddress> ownSilentContacts = List.of();
   private long joinMillis;
   private long demotedUntilMillis;
   private long serial;
@@ -270,7 +272,12 @@ final class RootElection {
     int distance = link.getPeer().equals(root) ? 0 : Math.max(1, beacon.distance());
     link.peerRoots.put(
         election.scope,
-        new ActiveLink.PeerRoot(root, beacon.anchor(), distance, beacon.isDiscoveryComplete()));
+        new ActiveLink.PeerRoot(
+            root,
+            beacon.anchor(),
+            distance,
+            beacon.isDiscoveryComplete(),
+            Scopes.isDirectory(election.scope) ? beacon.silentContacts() : List.of()));
   }
 
   /**
@@ -448,10 +455,30 @@ final class RootElection {
                 root.token(),
                 getOwnDistance(election),
                 isDiscoveryComplete.test(election.scope),
-                peerHasCertificate ? null : root.certificate()));
+                peerHasCertificate ? null : root.certificate(),
+                getSilentContacts(election.scope)));
       }
     }
     return beacons;
+  }
+
+  /** Sets what this member's beacons report in the directories whose root it is. */
+  void setSilentContacts(List<InetSocketAddress> addresses) {
+    ownSilentContacts = addresses;
+  }
+
+  /** Returns the contacts that the root of {@code scope} reports, according to the next hop. */
+  List<InetSocketAddress> getSilentContacts(ChannelId scope) {
+    Election election = elections.get(scope);
+    if (election == null || !Scopes.isDirectory(scope)) {
+      return List.of();
+    }
+    if (election.ownChain != null) {
+      return ownSilentContacts;
+    }
+    ActiveLink.PeerRoot peerRoot =
+        election.nextHop == null ? null : election.nextHop.peerRoots.get(scope);
+    return peerRoot == null ? List.of() : peerRoot.silentContacts();
   }
 
   private int getOwnDistance(Election election) {

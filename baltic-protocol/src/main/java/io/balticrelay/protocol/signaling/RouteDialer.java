@@ -29,6 +29,15 @@ public final class RouteDialer {
   private static final int MAX_AVOIDED_COUNT = 1024;
   private static final Backoff BACKOFF = new Backoff(2000, 64_000);
 
+  /**
+   * Limits {@link #BACKOFF} for an offer that is not of low priority, which may be what ends an
+   * isolation. With the handshake's timeout and a search, it stays below the 30 s of promise 4.
+   */
+  private static final int MAX_URGENT_BACKOFF_MILLIS = 12_000;
+
+  /** No correct member asks for a longer delay of such an offer. */
+  private static final int MAX_AVOIDED_MILLIS = 20_000;
+
   /** Receives the result of {@link #startLink}, exactly once and never from within that call. */
   public interface Callback {
     default void onLinked(Session session) {}
@@ -52,7 +61,7 @@ public final class RouteDialer {
   private final ExpiringSet<MemberId> avoidedMembers;
 
   /**
-   * They are full, or their brokers have lost them: only an offer of high priority is worthwhile.
+   * They are full, silent, or lost by their brokers: only an offer of high priority is worthwhile.
    */
   private final ExpiringSet<MemberId> unpromisingMembers;
 
@@ -132,9 +141,9 @@ public final class RouteDialer {
     return handshakes.getSmoothedMillis();
   }
 
-  /** Makes no offer to {@code member} for {@code durationMillis}. */
+  /** Makes no offer to {@code member} for {@code durationMillis}, but at most 20 s. */
   public void avoidMember(MemberId member, long durationMillis) {
-    avoidedMembers.add(member, durationMillis);
+    avoidedMembers.add(member, Math.min(durationMillis, MAX_AVOIDED_MILLIS));
   }
 
   /** Ends all backoffs, because the network has changed. */
@@ -316,13 +325,19 @@ public final class RouteDialer {
       }
       attempts.remove(this);
       if (refusal != null) {
-        (refusal.reason() == Refusal.Reason.FULL ? unpromisingMembers : avoidedMembers)
-            .add(target, Math.max(Refusal.MIN_RETRY_MILLIS, refusal.retryAfterMillis()));
+        int retryMillis = Math.max(Refusal.MIN_RETRY_MILLIS, refusal.retryAfterMillis());
+        if (refusal.reason() == Refusal.Reason.FULL) {
+          unpromisingMembers.add(target, retryMillis);
+        } else {
+          avoidMember(target, retryMillis);
+        }
         if (refusal.reason() == Refusal.Reason.NO_ROUTE && purpose == Offer.Purpose.LOW_PRIORITY) {
           unpromisingMembers.add(target, advanceBackoff());
         }
       } else if (!isSuperseded()) {
-        avoidMember(target, advanceBackoff());
+        long delayMillis = advanceBackoff();
+        unpromisingMembers.add(target, delayMillis);
+        avoidMember(target, Math.min(delayMillis, MAX_URGENT_BACKOFF_MILLIS));
       }
       callback.onFailed(refusal);
     }

@@ -47,6 +47,12 @@ final class TestNetwork {
   /** Whether even members behind cone NATs have no direct path to each other. */
   boolean hasClientIsolation;
 
+  /** Whether two members reach each other although their partitions differ. */
+  BiPredicate<TestMember, TestMember> hasExtraRoute = (first, second) -> false;
+
+  /** Whether new connections between two members fail, while their open ones work. */
+  BiPredicate<TestMember, TestMember> dropsHandshakes = (first, second) -> false;
+
   /** Sees each frame with its sender, and drops it by returning false. */
   BiPredicate<TestMember, Frame> frameFilter = (sender, frame) -> true;
 

@@ -23,6 +23,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 
 /** One process's transport on a {@link TestNetwork}, with the reachability rules of NATs. */
@@ -225,7 +226,10 @@ final class TestTransport implements StubTransport {
     void establish(TestConnection acceptor) {
       remote = acceptor;
       acceptor.remote = this;
-      if (!isClosed && !acceptor.isClosed && canReachRemote()) {
+      if (!isClosed
+          && !acceptor.isClosed
+          && canReachRemote()
+          && !matchesEnds(network.dropsHandshakes)) {
         listener.onConnected(this);
         acceptor.getTransport().listener.onConnected(acceptor);
       } else {
@@ -237,7 +241,13 @@ final class TestTransport implements StubTransport {
     private boolean canReachRemote() {
       return isRunning()
           && remote.getTransport().isRunning()
-          && owner.partition == remote.getTransport().owner.partition;
+          && (owner.partition == remote.getTransport().owner.partition
+              || matchesEnds(network.hasExtraRoute));
+    }
+
+    private boolean matchesEnds(BiPredicate<TestMember, TestMember> filter) {
+      TestMember peer = remote.getTransport().owner;
+      return filter.test(owner, peer) || filter.test(peer, owner);
     }
 
     private void deliver(Consumer<Listener> event) {
