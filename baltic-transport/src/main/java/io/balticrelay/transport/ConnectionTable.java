@@ -1,8 +1,10 @@
 package io.balticrelay.transport;
 
 import io.balticrelay.transport.packet.Packet;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -15,6 +17,9 @@ final class ConnectionTable {
   static final int MAX_INBOUND_HANDSHAKE_COUNT = 256;
   static final int MAX_INBOUND_COUNT = 2048;
   static final int MAX_REQUESTED_COUNT = 2048;
+
+  /** While all slots are in use, a host with more handshakes yields one to a host with fewer. */
+  private static final int GUARANTEED_HANDSHAKE_COUNT = 16;
 
   private static final int MAX_TOMBSTONE_COUNT = 1024;
   private static final long MIN_HANDSHAKE_MICROS = 2_000_000;
@@ -66,21 +71,42 @@ final class ConnectionTable {
     return inboundHandshakes.size() >= RETRY_HANDSHAKE_COUNT;
   }
 
-  /** Tells whether an unknown peer may start a handshake. May end a stalled one to make room. */
-  boolean admitInbound(long nowMicros) {
+  /**
+   * Tells whether an unknown peer at {@code host} may start a handshake. May end a stalled one, or
+   * one of the host that has the most, to make room.
+   */
+  boolean admitInbound(InetAddress host, long nowMicros) {
     if (inboundCount >= MAX_INBOUND_COUNT) {
       return false;
     }
     if (inboundHandshakes.size() < MAX_INBOUND_HANDSHAKE_COUNT) {
       return true;
     }
-    PacedConnection oldest = inboundHandshakes.iterator().next();
-    if (nowMicros - oldest.startMicros < MIN_HANDSHAKE_MICROS) {
+    PacedConnection evicted = inboundHandshakes.iterator().next();
+    if (nowMicros - evicted.startMicros < MIN_HANDSHAKE_MICROS) {
+      evicted = findExcessHandshake(host);
+    }
+    if (evicted == null) {
       return false;
     }
-    oldest.failConnection("a newer handshake needs its slot");
-    inboundHandshakes.remove(oldest);
+    evicted.failConnection("a newer handshake needs its slot");
+    inboundHandshakes.remove(evicted);
     return true;
+  }
+
+  /** Returns the newest handshake of the host that has the most, if it must yield, or null. */
+  private @Nullable PacedConnection findExcessHandshake(InetAddress requester) {
+    Map<InetAddress, Integer> countsByHost = new HashMap<>();
+    PacedConnection excess = null;
+    int maxCount = GUARANTEED_HANDSHAKE_COUNT;
+    for (PacedConnection handshake : inboundHandshakes) {
+      int count = countsByHost.merge(handshake.getRemoteAddress().getAddress(), 1, Integer::sum);
+      if (count > maxCount) {
+        maxCount = count;
+        excess = handshake;
+      }
+    }
+    return maxCount > countsByHost.getOrDefault(requester, 0) + 1 ? excess : null;
   }
 
   void add(PacedConnection connection) {

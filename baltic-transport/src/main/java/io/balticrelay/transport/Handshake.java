@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class Handshake {
   private static final long MIN_ROUND_TRIP_MICROS = 1000;
   private static final long MAX_ROUND_TRIP_MICROS = 10_000_000;
+  private static final int MAX_RESTART_COUNT = 8;
 
   private final PathSet paths;
   private final Security security;
@@ -35,6 +36,10 @@ final class Handshake {
   /** The acceptor's token, which the dialer returns. */
   private long token;
 
+  /** The tag of the first fragment of the HELLO that this acceptor has answered. */
+  private long helloTag;
+
+  private int restartCount;
   private int peerClockOffsetMicros;
   private long roundTripMicros;
   private long sentMicros;
@@ -56,6 +61,22 @@ final class Handshake {
       exchange.close();
       exchange = null;
     }
+  }
+
+  /**
+   * Discards the key exchange, so that the next HELLO begins another. Returns false if a ticket has
+   * fixed the flights, or after too many restarts.
+   */
+  boolean restartExchange() {
+    if (early != null || restartCount == MAX_RESTART_COUNT) {
+      return false;
+    }
+    restartCount++;
+    closeExchange();
+    sentStep = null;
+    token = 0;
+    Arrays.fill(fragments, null);
+    return true;
   }
 
   /** Continues the exchange that has produced {@code flight}. */
@@ -123,6 +144,13 @@ final class Handshake {
       token = packet.token();
       sendFlight(source, arrivalMicros);
     } else if (!isDialer && step == HandshakePacket.Step.HELLO) {
+      if (packet.fragmentIndex() == 0) {
+        // The dialer begins again if another host has answered first.
+        if (sentStep != null && packet.tag() != helloTag) {
+          restartExchange();
+        }
+        helloTag = packet.tag();
+      }
       byte[] flight = sentStep == null ? assembleFlight(packet) : null;
       if (flight != null) {
         advanceExchange(flight, HandshakePacket.Step.REPLY);

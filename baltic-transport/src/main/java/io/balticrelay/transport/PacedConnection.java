@@ -38,6 +38,9 @@ public final class PacedConnection extends UplinkScheduler.Flow implements Conne
   private static final int IPV6_UDP_HEADER_BYTES = 48;
   private static final int PATH_FAILURE_TIMEOUT_COUNT = 3;
 
+  /** Lets the replies to a discarded HELLO arrive, which would fail the next key exchange. */
+  private static final long RESTART_DELAY_MICROS = 1_000_000;
+
   private enum State {
     CONNECTING,
     ESTABLISHED,
@@ -96,6 +99,7 @@ public final class PacedConnection extends UplinkScheduler.Flow implements Conne
     handshake = new Handshake(paths, transport.security, localId);
     receiver = new ReliableReceiver(transport.downlink, transport.frameDecoder, this::deliverFrame);
     isKnownToListener = !isInboundSignaling();
+    paths.hasUdpFallback = isInboundSignaling();
   }
 
   void adoptFlight(TicketFlight flight) {
@@ -291,6 +295,20 @@ public final class PacedConnection extends UplinkScheduler.Flow implements Conne
     }
   }
 
+  /** Tells whether this connection takes packets from {@code source} on {@code socket}. */
+  boolean admitsSource(Network.Socket socket, InetSocketAddress source) {
+    updateUdpFallback();
+    return socket instanceof Tunnel
+        || (!paths.isRejected(source) && (socket.isTcp() || paths.allowsUdp(source.getAddress())));
+  }
+
+  private void updateUdpFallback() {
+    paths.hasUdpFallback |=
+        handshake != null
+            && (!isEstablished() || isPathAssumed)
+            && transport.udpMonitor.isFallbackDue(startMicros, getTimeMicros());
+  }
+
   void receivePacket(Packet packet, Network.Socket socket, InetSocketAddress source) {
     if (!isOpen()) {
       return;
@@ -349,7 +367,9 @@ public final class PacedConnection extends UplinkScheduler.Flow implements Conne
     }
     if (packet.step() == HandshakePacket.Step.WRONG_DEPLOYMENT && !ConnectionIds.isLink(localId)) {
       failure = Failure.UNTRUSTED_PEER;
-      failConnection("the peer is of another deployment");
+      if (ConnectionIds.isAcceptor(localId) || !paths.rejectAddress(source)) {
+        failConnection("the peer is of another deployment");
+      }
       return;
     }
     Path path = paths.findOrLearnPath(socket, source);
@@ -361,6 +381,14 @@ public final class PacedConnection extends UplinkScheduler.Flow implements Conne
         establishConnection(pending, result, path);
       }
     } catch (GeneralSecurityException e) {
+      if (packet.step() == HandshakePacket.Step.REPLY
+          && paths.rejectAddress(source)
+          && pending.restartExchange()) {
+        // A stale address, or a second answerer of an invite, must not fail the other candidates.
+        failure = path.isLearned ? failure : Failure.UNTRUSTED_PEER;
+        paths.restartSchedule(getTimeMicros() + RESTART_DELAY_MICROS);
+        return;
+      }
       failure = Failure.UNTRUSTED_PEER;
       failConnection(e);
       if (packet.step() == HandshakePacket.Step.FINISH) {
@@ -393,6 +421,10 @@ public final class PacedConnection extends UplinkScheduler.Flow implements Conne
     if (tcpAddress != null) {
       transport.udpMonitor.setTcpAddress(tcpAddress);
     }
+    if (isInboundSignaling() && !isOnLink) {
+      transport.udpMonitor.recordInboundDial(nowMicros);
+    }
+    paths.hasUdpFallback &= !path.candidate.isTcp();
     transport.connections.markEstablished(this);
     transport.reportConnection(this);
   }
@@ -524,6 +556,7 @@ public final class PacedConnection extends UplinkScheduler.Flow implements Conne
   }
 
   private void probePaths() {
+    updateUdpFallback();
     Candidate assumedPath =
         state == State.CONNECTING ? Objects.requireNonNull(handshake).getAssumedPath() : null;
     if (assumedPath != null) {

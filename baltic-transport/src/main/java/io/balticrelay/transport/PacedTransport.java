@@ -257,7 +257,7 @@ public abstract class PacedTransport implements Transport {
         udpMonitor.onEcho(echo, new Route(socket, source));
         return;
       }
-    } else if (packet instanceof EchoPacket || udpMonitor.isForbidden(source.getAddress())) {
+    } else if (packet instanceof EchoPacket) {
       return;
     }
     dispatchPacket(packet, socket, source);
@@ -265,6 +265,9 @@ public abstract class PacedTransport implements Transport {
 
   private void dispatchPacket(Packet packet, Network.Socket socket, InetSocketAddress source) {
     PacedConnection connection = connections.getById(packet.receiverId());
+    if (connection != null && !connection.admitsSource(socket, source)) {
+      return;
+    }
     if (connection != null && packet instanceof TunnelPacket outer) {
       long contentId = outer.content().receiverId();
       // Nobody can open a connection without a ticket through a tunnel.
@@ -359,7 +362,7 @@ public abstract class PacedTransport implements Transport {
         return;
       }
     }
-    if (connections.admitInbound(nowMicros)) {
+    if (connections.admitInbound(source.getAddress(), nowMicros)) {
       PacedConnection connection =
           new PacedConnection(this, localId, network.getMainSocket(), null);
       connections.add(connection);

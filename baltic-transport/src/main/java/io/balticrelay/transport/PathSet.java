@@ -21,6 +21,7 @@ final class PathSet {
   private static final int MAX_CANDIDATE_COUNT = 32;
   private static final int MAX_LEARNED_COUNT = 6;
   private static final int MAX_PROMPT_COUNT = 16;
+  private static final int MAX_REJECTED_COUNT = 8;
   private static final long FIRST_INTERVAL_MICROS = 150_000;
   private static final long MAX_INTERVAL_MICROS = 1_000_000;
   private static final long TCP_DELAY_MICROS = 700_000;
@@ -30,9 +31,16 @@ final class PathSet {
   /** When the last bulk data arrived or left. */
   long bulkMicros = Long.MIN_VALUE / 2;
 
+  /** Whether this connection may use UDP although {@link UdpMonitor} prefers TCP. */
+  boolean hasUdpFallback;
+
   private final PacedTransport transport;
   private final Network.Socket udpSocket;
   private final List<Path> paths = new ArrayList<>(2);
+
+  /** Where a host other than the peer has answered this attempt. */
+  private final List<InetSocketAddress> rejectedAddresses = new ArrayList<>(0);
+
   private @Nullable Path current;
   private long nextProbeMicros = NEVER;
   private long intervalMicros = FIRST_INTERVAL_MICROS;
@@ -68,7 +76,23 @@ final class PathSet {
     InetAddress host = path.candidate.address().getAddress();
     return path.socket instanceof Tunnel
         || ((path.isLearned || transport.network.canReach(host))
-            && (path.candidate.isTcp() || !transport.udpMonitor.isForbidden(host)));
+            && (path.candidate.isTcp() || allowsUdp(host))
+            && !isRejected(path.candidate.address()));
+  }
+
+  boolean allowsUdp(InetAddress host) {
+    return hasUdpFallback || !transport.udpMonitor.isForbidden(host);
+  }
+
+  boolean isRejected(InetSocketAddress address) {
+    return rejectedAddresses.contains(address);
+  }
+
+  /** Excludes {@code address} from this attempt. Returns whether another candidate remains. */
+  boolean rejectAddress(InetSocketAddress address) {
+    rejectedAddresses.add(address);
+    return rejectedAddresses.size() <= MAX_REJECTED_COUNT
+        && paths.stream().anyMatch(path -> !path.isLearned && isRoutable(path));
   }
 
   boolean usesSocket(Network.Socket socket) {
@@ -245,8 +269,9 @@ final class PathSet {
     }
   }
 
-  private void restartSchedule(long nowMicros) {
-    nextProbeMicros = nowMicros;
+  /** Makes the next probes due at {@code startMicros}. */
+  void restartSchedule(long startMicros) {
+    nextProbeMicros = startMicros;
     intervalMicros = FIRST_INTERVAL_MICROS;
   }
 

@@ -17,9 +17,12 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * if every busy UDP connection is slow and lossy, in one direction, for two periods:
  *     time some padding over TCP, to or from a public member
- *     if that is twice as fast as all UDP connections together: use only TCP beyond the LAN
+ *     if that is twice as fast as all UDP connections together: prefer TCP beyond the LAN
  * use UDP again after some minutes, on another network, or when no TCP connection is left
  * </pre>
+ *
+ * <p>The verdict isolates nobody: a peer's dial over UDP is still answered, packets are still
+ * relayed, and an attempt that TCP does not complete falls back to UDP.
  */
 final class UdpMonitor {
   private static final long PERIOD_MICROS = 2_000_000;
@@ -39,6 +42,9 @@ final class UdpMonitor {
   private static final int MIN_PADDING_COUNT = 100;
   private static final int MAX_PADDING_COUNT = 350;
   private static final long CONNECT_TIMEOUT_MICROS = 5_000_000;
+
+  /** An attempt uses UDP after this time, which leaves it two probes before its timeout of 4 s. */
+  private static final long FALLBACK_MICROS = 2_200_000;
 
   /** The busy connections of one period and direction. */
   private static final class Direction {
@@ -60,10 +66,13 @@ final class UdpMonitor {
       traffic.lostBytes = 0;
     }
 
-    /** One other peer may be slow itself, and then says nothing about {@code testedHost}. */
-    boolean isImpaired(InetAddress testedHost, long elapsedMicros) {
+    /**
+     * One other peer may be slow itself, and then says nothing about {@code testedHost}. Neither do
+     * several if this device is a contact, which serves the slowest peers of all.
+     */
+    boolean isImpaired(InetAddress testedHost, boolean isContact, long elapsedMicros) {
       long rate = byteCount * 1_000_000 / elapsedMicros;
-      return (hosts.size() > 1 || hosts.contains(testedHost))
+      return ((hosts.size() > 1 && !isContact) || hosts.contains(testedHost))
           && ((isLossy && rate < MAX_LOSSY_RATE) || (isQueued && rate < MAX_QUEUED_RATE));
     }
   }
@@ -91,7 +100,9 @@ final class UdpMonitor {
   private long verdictEndMicros = Long.MIN_VALUE;
   private List<InetSocketAddress> verdictAddresses = List.of();
   private boolean isThrottled;
+  private long throttleMicros;
   private long tcpSeenMicros;
+  private long dialedMicros = Long.MIN_VALUE / 2;
 
   UdpMonitor(PacedTransport transport) {
     this.transport = transport;
@@ -101,9 +112,19 @@ final class UdpMonitor {
     return isThrottled;
   }
 
-  /** Tells whether no UDP packet may pass to or from {@code host}. */
+  /** Tells whether a connection with {@code host} needs the fallback to use UDP. */
   boolean isForbidden(InetAddress host) {
     return isThrottled && !transport.network.isOnLink(host);
+  }
+
+  /** Tells whether an attempt that began at {@code startMicros} has waited long enough for TCP. */
+  boolean isFallbackDue(long startMicros, long nowMicros) {
+    return isThrottled && nowMicros - Math.max(startMicros, throttleMicros) >= FALLBACK_MICROS;
+  }
+
+  /** Records that a member beyond the LAN has dialed this device as its contact. */
+  void recordInboundDial(long nowMicros) {
+    dialedMicros = nowMicros;
   }
 
   /** Remembers where a member that has just answered listens on TCP. */
@@ -152,10 +173,13 @@ final class UdpMonitor {
     if (address == null || nowMicros < verdictEndMicros) {
       return;
     }
-    boolean isUpload = !inbound.isImpaired(address.getAddress(), elapsedMicros);
+    boolean isContact = nowMicros - dialedMicros < VERDICT_MICROS;
+    boolean isUpload = !inbound.isImpaired(address.getAddress(), isContact, elapsedMicros);
     Direction direction = isUpload ? outbound : inbound;
     impairedCount =
-        direction.isImpaired(address.getAddress(), elapsedMicros) ? impairedCount + 1 : 0;
+        direction.isImpaired(address.getAddress(), isContact, elapsedMicros)
+            ? impairedCount + 1
+            : 0;
     if (impairedCount == REQUIRED_PERIOD_COUNT) {
       impairedCount = 0;
       // The end of a fast transfer is slow, too.
@@ -244,7 +268,8 @@ final class UdpMonitor {
   /** The protocol replaces the closed connections, as on a network that blocks UDP. */
   private void abandonUdp() {
     isThrottled = true;
-    tcpSeenMicros = transport.network.getTimeMicros();
+    throttleMicros = transport.network.getTimeMicros();
+    tcpSeenMicros = throttleMicros;
     for (PacedConnection connection : transport.connections.getAll()) {
       if (connection.isEstablished() && connection.usesUplink() && !connection.getPath().isTcp()) {
         connection.failConnection("the network throttles UDP");

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.balticrelay.protocol.port.Candidate;
 import io.balticrelay.protocol.port.Connection;
-import io.balticrelay.testing.ExpectedFailure;
 import io.balticrelay.transport.packet.HandshakePacket;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -51,13 +50,11 @@ class DialInterferenceTest {
   }
 
   @Test
-  @ExpectedFailure("a refusal by another deployment fails a dial on all its candidates")
   void dialSucceedsBesideANodeOfAnotherDeployment() {
     assertDialSucceedsBeside(new VirtualHost(clock, TestEndpoint.createKeys(2)));
   }
 
   @Test
-  @ExpectedFailure("one invalid REPLY fails a dial on all its candidates")
   void dialSucceedsBesideAHostThatSendsAnInvalidReply() {
     DeviceKeys keys = TestEndpoint.createKeys(2);
     byte[] secret = TestEndpoint.createKeys(1).deploymentSecret();
@@ -72,7 +69,6 @@ class DialInterferenceTest {
   }
 
   @Test
-  @ExpectedFailure("one address can occupy all handshake slots")
   void dialSucceedsWhileOneAddressStallsManyHandshakes() {
     assertDialSucceedsWhileOneAddressStalls(ConnectionTable.MAX_INBOUND_HANDSHAKE_COUNT);
   }

@@ -34,6 +34,9 @@ final class ActiveLink implements Neighbor {
   final long openMillis;
   final Map<ChannelId, PeerRoot> peerRoots = new LinkedHashMap<>(8);
 
+  /** The last beacons of expired roots, which are due because the peer has sent earlier ones. */
+  final Map<ChannelId, Beacon> finalBeacons = new LinkedHashMap<>(0);
+
   /** Null if the peer opened the link. */
   @Nullable LinkOrigin origin;
 

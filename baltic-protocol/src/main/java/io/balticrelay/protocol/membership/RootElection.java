@@ -1,5 +1,6 @@
 package io.balticrelay.protocol.membership;
 
+import io.balticrelay.protocol.context.StoredValue;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.Identifiers;
 import io.balticrelay.protocol.identity.MemberId;
@@ -9,6 +10,9 @@ import io.balticrelay.protocol.overlay.CongestionLevel;
 import io.balticrelay.protocol.overlay.NatType;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
 import io.balticrelay.protocol.port.Counter;
+import io.balticrelay.protocol.wire.WireReader;
+import io.balticrelay.protocol.wire.WireWriter;
+import io.balticrelay.protocol.wire.schema.MembershipSchema;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -29,6 +33,9 @@ import org.jspecify.annotations.Nullable;
  * and every healthy laptop has the lowest, so nobody can promote itself. Only the root can advance
  * its counter (see {@link HashChain}); a root whose counter stands still is dead or in another
  * component.
+ *
+ * <p>A faulty member can replay a dead root's beacons. Members therefore store the last beacon of
+ * each expired directory, and answer a much earlier one with it, which ends the replay's progress.
  */
 final class RootElection {
   /** How long a counter may be overdue. */
@@ -50,6 +57,11 @@ final class RootElection {
 
   private static final int MAX_EXPIRED_COUNT = 8;
 
+  private static final String STATE_KEY = "expired-roots";
+
+  /** A correct neighbor's counter is not this far behind, even on an idle link. */
+  private static final int MAX_COUNTER_LAG = 10;
+
   // Routes to a root avoid the members that leave often, are congested, or are hard to reach.
   private static final int PHONE_DISTANCE = 4;
   private static final int UNRELIABLE_DISTANCE = 8;
@@ -61,6 +73,15 @@ final class RootElection {
       long serial = certificate.serial();
       return serial > other.certificate.serial()
           || (anchor == other.anchor && counter > other.counter);
+    }
+
+    /** Returns false for the entry that only marks a certificate as superseded. */
+    boolean hasToken() {
+      return token != 0;
+    }
+
+    Beacon toBeacon(ChannelId scope) {
+      return new Beacon(scope, anchor, counter, token, Beacon.MAX_DISTANCE, false, certificate);
     }
   }
 
@@ -94,6 +115,7 @@ final class RootElection {
   private final Predicate<MemberId> isRevoked;
   private final Consumer<ChannelId> changeListener;
   private final Map<ChannelId, Election> elections = new LinkedHashMap<>();
+  private final StoredValue storedExpiredRoots;
   private List<InetSocketAddress> ownSilentContacts = List.of();
   private long joinMillis;
   private long demotedUntilMillis;
@@ -110,6 +132,33 @@ final class RootElection {
     this.isRevoked = isRevoked;
     this.changeListener = changeListener;
     Scopes.DIRECTORIES.forEach(scope -> elections.put(scope, new Election(scope, getTimeMillis())));
+    storedExpiredRoots = StoredValue.createVersioned(self, STATE_KEY, this::writeExpiredRoots);
+    List<Beacon> stored =
+        StoredValue.readVersioned(self.getStore(), STATE_KEY, RootElection::readBeacons);
+    for (Beacon beacon : stored == null ? List.<Beacon>of() : stored) {
+      Election election = elections.get(beacon.scope());
+      RootCertificate certificate = beacon.certificate();
+      if (election != null && certificate != null) {
+        election.expiredRoots.add(
+            new Root(certificate, beacon.anchor(), beacon.counter(), beacon.token()));
+      }
+    }
+  }
+
+  private static List<Beacon> readBeacons(WireReader reader) {
+    return reader.readList(
+        Scopes.DIRECTORIES.size() * MAX_EXPIRED_COUNT,
+        entry -> Beacon.fromProto(entry.readProto(MembershipSchema.Beacon.parser())));
+  }
+
+  private void writeExpiredRoots(WireWriter writer) {
+    List<Beacon> beacons = new ArrayList<>();
+    for (ChannelId scope : Scopes.DIRECTORIES) {
+      Objects.requireNonNull(elections.get(scope))
+          .expiredRoots
+          .forEach(root -> beacons.add(root.toBeacon(scope)));
+    }
+    writer.writeList(beacons, (beacon, target) -> target.writeProto(beacon.toProto()));
   }
 
   /** Adds and removes the elections of this member's channels. */
@@ -139,6 +188,7 @@ final class RootElection {
     if (self.getCongestion().getLevel() == CongestionLevel.OVERLOADED) {
       demotedUntilMillis = nowMillis + DEMOTION_MILLIS;
     }
+    storedExpiredRoots.flush();
     selectNextHops();
     for (Election election : elections.values()) {
       Root root = election.root;
@@ -223,6 +273,7 @@ final class RootElection {
     Root candidate = new Root(certificate, beacon.anchor(), beacon.counter(), beacon.token());
     boolean isAcceptable =
         !certificate.getMember().equals(self.getId()) && !isExpired(election, candidate);
+    recordReplay(election, link, candidate);
     if (current != null && !replacesRoot(election.scope, candidate, current)) {
       if (election.ownChain != null
           || certificate.isFromSameProcess(current.certificate())
@@ -249,6 +300,20 @@ final class RootElection {
     election.nextHop = link;
     setRoot(election, candidate);
     return true;
+  }
+
+  /** If {@code candidate} is long outdated, the next heartbeat on {@code link} proves it. */
+  private static void recordReplay(Election election, ActiveLink link, Root candidate) {
+    for (Root expired : election.expiredRoots) {
+      if (Scopes.isDirectory(election.scope)
+          && expired.hasToken()
+          && expired.certificate().isFromSameProcess(candidate.certificate())
+          && expired.isLaterThan(candidate)
+          && (expired.anchor() != candidate.anchor()
+              || expired.counter() > candidate.counter() + MAX_COUNTER_LAG)) {
+        link.finalBeacons.put(election.scope, expired.toBeacon(election.scope));
+      }
+    }
   }
 
   /** Two neighbors must agree, unless there is only one, so that a faulty one deposes no root. */
@@ -330,13 +395,16 @@ final class RootElection {
     return getTimeMillis() - election.advanceMillis > election.refreshMillis + marginMillis;
   }
 
-  private static void expireRoot(Election election, Root root) {
+  private void expireRoot(Election election, Root root) {
     election.expiredRoots.removeIf(
         expired -> expired.certificate().isFromSameProcess(root.certificate()));
     if (election.expiredRoots.size() == MAX_EXPIRED_COUNT) {
       election.expiredRoots.removeFirst();
     }
     election.expiredRoots.add(root);
+    if (Scopes.isDirectory(election.scope) && root.hasToken()) {
+      storedExpiredRoots.markDirty();
+    }
   }
 
   private static boolean isExpired(Election election, Root candidate) {
@@ -441,7 +509,9 @@ final class RootElection {
   }
 
   List<Beacon> createBeacons(ActiveLink link, Predicate<ChannelId> isDiscoveryComplete) {
-    List<Beacon> beacons = new ArrayList<>();
+    // These come first, so that the peer records the later beacon of a scope as this member's root.
+    List<Beacon> beacons = new ArrayList<>(link.finalBeacons.values());
+    link.finalBeacons.clear();
     for (Election election : listSharedElections(link)) {
       Root root = election.root;
       if (root != null) {

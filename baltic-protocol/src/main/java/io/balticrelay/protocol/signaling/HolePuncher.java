@@ -124,7 +124,7 @@ final class HolePuncher implements SessionTable.Listener {
     this.self = self;
     this.paths = paths;
     this.listener = listener;
-    budget = new MappingBudget(self.getScheduler());
+    budget = MappingBudget.restoreBudget(self);
   }
 
   /** Returns whether this end could now lease the mappings of an urgent birthday punch. */

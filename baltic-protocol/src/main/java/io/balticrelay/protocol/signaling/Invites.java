@@ -22,7 +22,11 @@ public final class Invites {
   /** People are slower than brokers. */
   private static final int LIFETIME_MILLIS = 10 * 60_000;
 
-  private static final int MAX_PENDING_COUNT = 8;
+  private static final int MAX_OPEN_OFFER_COUNT = 64;
+
+  /** An accepted offer reserves a slot of the active view, and punches until it ends. */
+  private static final int MAX_ACCEPTED_COUNT = 8;
+
   private static final int MAX_USED_COUNT = 256;
   private static final int MAX_TEXT_LENGTH = 4096;
   private static final String OFFER_PREFIX = "baltic-offer-2:";
@@ -80,8 +84,9 @@ public final class Invites {
     if (usedNonces.contains(offer.nonce()) || handshakes.findHandshake(offer.nonce()) != null) {
       throw new IllegalArgumentException("the offer has been used already");
     }
+    Handshake handshake = addHandshake(offer, false);
     usedNonces.add(offer.nonce(), LIFETIME_MILLIS);
-    openConnection(addHandshake(offer, false), failure -> {});
+    openConnection(handshake, failure -> {});
     return encodeFrame(
         ANSWER_PREFIX,
         new Answer(
@@ -172,9 +177,18 @@ public final class Invites {
   }
 
   private Handshake addHandshake(Offer offer, boolean isOfferer) {
-    List<Handshake> invites = handshakes.selectHandshakes(handshake -> handshake.broker == null);
-    if (invites.size() >= MAX_PENDING_COUNT) {
-      handshakes.failHandshake(invites.get(0), null);
+    List<Handshake> invites =
+        handshakes.selectHandshakes(
+            handshake -> handshake.broker == null && handshake.isOfferer == isOfferer);
+    if (invites.size() >= (isOfferer ? MAX_OPEN_OFFER_COUNT : MAX_ACCEPTED_COUNT)) {
+      long remainingMillis = invites.get(0).startMillis + LIFETIME_MILLIS - self.getTimeMillis();
+      throw new TooManyInvitesException(
+          "this device has its limit of "
+              + invites.size()
+              + (isOfferer ? " open" : " accepted")
+              + " offers: complete one, retry in "
+              + (1 + remainingMillis / 1000)
+              + " s, or disconnect to cancel all");
     }
     Handshake handshake = new Handshake(offer, isOfferer, null);
     handshakes.addHandshake(handshake, LIFETIME_MILLIS);

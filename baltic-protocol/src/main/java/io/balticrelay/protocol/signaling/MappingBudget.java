@@ -1,7 +1,10 @@
 package io.balticrelay.protocol.signaling;
 
+import io.balticrelay.protocol.context.PortContext;
+import io.balticrelay.protocol.context.StoredValue;
 import io.balticrelay.protocol.port.MappingLease;
 import io.balticrelay.protocol.port.Scheduler;
+import io.balticrelay.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -20,15 +23,55 @@ final class MappingBudget {
    */
   private static final int MAX_MAPPING_COUNT = 896;
 
+  private static final String STATE_KEY = "mappings";
+
   private record Charge(long timeMillis, int mappingCount) {}
 
   private final Scheduler scheduler;
   private final List<Charge> charges = new ArrayList<>();
+  private Runnable changeListener = () -> {};
   private int leasedCount;
   private long wallOffsetMillis = Long.MIN_VALUE;
 
   MappingBudget(Scheduler scheduler) {
     this.scheduler = scheduler;
+  }
+
+  /** Returns a budget that survives restarts, as the NAT's mappings do. */
+  static MappingBudget restoreBudget(PortContext context) {
+    MappingBudget budget = new MappingBudget(context.getScheduler());
+    long nowMillis = budget.getTimeMillis();
+    // A wall clock that has been set back must not prolong a charge.
+    List<Charge> stored =
+        StoredValue.readVersioned(
+            context.getStore(),
+            STATE_KEY,
+            reader ->
+                reader.readList(
+                    MAX_MAPPING_COUNT,
+                    entry ->
+                        new Charge(
+                            Math.min(nowMillis, entry.readLong()),
+                            entry.readCount(MAX_MAPPING_COUNT))));
+    if (stored != null) {
+      budget.charges.addAll(stored);
+    }
+    budget.changeListener =
+        StoredValue.createVersioned(context, STATE_KEY, budget::writeTo)::tryWrite;
+    return budget;
+  }
+
+  /** Writes the leases as charges, so that consuming them needs no write. */
+  private void writeTo(WireWriter writer) {
+    List<Charge> entries = new ArrayList<>(charges);
+    entries.add(new Charge(getTimeMillis(), leasedCount));
+    entries.removeIf(charge -> charge.mappingCount() == 0);
+    writer.writeList(
+        entries,
+        (charge, target) -> {
+          target.writeLong(charge.timeMillis());
+          target.writeVarint(charge.mappingCount());
+        });
   }
 
   /** Never runs backwards, and counts a suspension, which stops the monotonic clock but no NAT. */
@@ -59,6 +102,9 @@ final class MappingBudget {
       this.isUrgent = isUrgent;
       this.reservedCount = reservedCount;
       leasedCount += reservedCount;
+      if (reservedCount > 0) {
+        changeListener.run();
+      }
     }
 
     @Override
@@ -69,14 +115,21 @@ final class MappingBudget {
       }
       reservedCount -= coveredCount;
       leasedCount -= coveredCount;
-      return charges.add(new Charge(getTimeMillis(), mappingCount));
+      charges.add(new Charge(getTimeMillis(), mappingCount));
+      if (mappingCount > coveredCount) {
+        changeListener.run();
+      }
+      return true;
     }
 
     @Override
     public void release() {
       isReleased = true;
       leasedCount -= reservedCount;
-      reservedCount = 0;
+      if (reservedCount > 0) {
+        reservedCount = 0;
+        changeListener.run();
+      }
     }
   }
 }

@@ -197,7 +197,8 @@ public final class NatDiscovery implements SessionTable.Listener {
         hasFailedPunch |= path.isRelayed() && peer != null && peer.natType() == NatType.CONE;
       }
     }
-    isUdpBlocked = !hasUdp && (hasTcp || isUdpBlocked);
+    // A throttled device uses UDP only with the peers that it cannot reach otherwise.
+    isUdpBlocked = (!hasUdp || self.getTransport().isUdpThrottled()) && (hasTcp || isUdpBlocked);
     for (InetSocketAddress mapped : mappedAddresses) {
       // NATs are an IPv4 matter, unless the member has no IPv4.
       if (PathSelector.isIpv4(mapped) || mappedAddresses.size() == 1) {

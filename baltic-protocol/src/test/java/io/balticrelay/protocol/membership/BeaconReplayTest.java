@@ -6,7 +6,6 @@ import static io.balticrelay.protocol.overlay.NatType.PUBLIC;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.balticrelay.protocol.identity.ChannelId;
-import io.balticrelay.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -16,7 +15,7 @@ import org.junit.jupiter.api.Test;
 
 /**
  * A faulty member records the beacons of both directories, and drops all searches. Their roots
- * stop, and the other members restart, so that nobody remembers the roots as expired.
+ * stop, and the other members restart.
  */
 class BeaconReplayTest {
   private static final int CREW_COUNT = 20;
@@ -84,8 +83,21 @@ class BeaconReplayTest {
   }
 
   @Test
-  @ExpectedFailure("replayed beacons keep two dead directories elected")
   void crewsMeetWithin30SecondsWhileAMemberReplaysTheBeacons() {
+    assertThat(countSplitCrews(true)).as("crews whose two followers have no link").isZero();
+  }
+
+  @Test
+  void crewsMeetWithin30SecondsAlthoughMostMembersNeverKnewTheReplayedRoots() {
+    contact.start();
+    for (TestMember member : members.subList(0, 180)) {
+      member.state.remove("expired-roots");
+      member.start();
+    }
+    network.runFor(40_000);
+    contact.isRunning = false;
+    network.runFor(20_000);
+
     assertThat(countSplitCrews(true)).as("crews whose two followers have no link").isZero();
   }
 

@@ -8,7 +8,6 @@ import static io.balticrelay.protocol.overlay.NatType.SYMMETRIC;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.balticrelay.protocol.identity.ChannelId;
-import io.balticrelay.testing.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 
 /** A NAT keeps the mappings of punches for five minutes, also those of an earlier process. */
@@ -23,7 +22,6 @@ class PunchBudgetRestartTest {
   }
 
   @Test
-  @ExpectedFailure("a restart forgets the punch budget")
   void twoProcessesOfADeviceKeepTheLimitTogether() {
     assertThat(countMappings(true)).as("mappings in 80 s").isLessThanOrEqualTo(MAX_MAPPING_COUNT);
   }
