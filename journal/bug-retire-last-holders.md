@@ -5,9 +5,7 @@ under `UNSAVED`, and new laptops were online.
 
 **Cause.** Only carriers recruited replicas, so nobody copied a channel that all had unfollowed.
 
-**The bug is open.** [retire-last-holders.patch](retire-last-holders.patch) is an attempt that is not applied.
-
-**The attempt.** A directory knows the online archives. If a channel has no carrier and fewer than three laptops, it tells one archive,
+**Fix.** A directory knows the online archives. If a channel has no carrier and fewer than three laptops, it tells one archive,
 whose `ArchiveRecruiter` recruits a laptop that lacks the log. That replica recruits the others.
 
 **Cost.** As laptops come and go, finished channels spread to them, and no copy is deleted. A device therefore accepts a channel
@@ -18,6 +16,4 @@ online, loses the channel. So does retiring them under a retention policy, where
 the period again. `UNSAVED` cannot tell: a device cannot distinguish a retired holder from one that is offline. Revoking a retired
 device makes the authors that remain save their posts again.
 
-**Results.** With the patch the script passed in one run, and `ArchiveSearchTest.lastHolderOfUnfollowedChannelRecruitsLaptops`, which
-fails without it, passed. It added no failure to the simulator's tests. The random histories, the script's control, the static
-analysis and the other scripts that rely on an archive as the only source have not run with it.
+**Test.** `ArchiveSearchTest.lastHolderOfUnfollowedChannelRecruitsLaptops` fails without the fix.

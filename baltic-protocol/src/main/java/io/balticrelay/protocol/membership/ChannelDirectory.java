@@ -33,6 +33,9 @@ final class ChannelDirectory {
   private static final int MAX_ENTRY_COUNT = 131_072;
   private static final int MAX_REPLY_ENTRY_COUNT = 3;
 
+  /** The online laptops that should hold each channel. */
+  private static final int MIN_LAPTOP_COUNT = 3;
+
   private record Component(MemberId root, Route route, long expiryMillis) {}
 
   private record Archive(long id, List<ChannelId> channels, Route route, long expiryMillis) {}
@@ -84,7 +87,7 @@ final class ChannelDirectory {
     }
     return answeredChannels.isEmpty()
         ? null
-        : new SearchReply(scope, path, false, false, answeredChannels, entries);
+        : new SearchReply(scope, path, false, false, answeredChannels, entries, List.of());
   }
 
   private void forwardSearch(Search search) {
@@ -142,7 +145,42 @@ final class ChannelDirectory {
         election.isStable(scope, getConclusiveMillis()),
         !hasArchive,
         channels,
-        entries);
+        entries,
+        search.archive().id() == Search.Archive.NO_ID
+            ? List.of()
+            : findScarceArchives(search.origin().id()));
+  }
+
+  /** Only the first live archiver of a channel is told, or each would recruit a replica. */
+  private List<ChannelId> findScarceArchives(MemberId origin) {
+    Archive archive = archivesByMember.get(origin);
+    if (archive == null || !election.isStable(scope, CONCLUSIVE_MILLIS)) {
+      return List.of();
+    }
+    List<ChannelId> channels = new ArrayList<>(archive.channels());
+    channels.removeIf(channel -> channel.isDerivedScope() || !isScarce(channel, origin));
+    return self.pickSample(channels, Search.MAX_QUERY_COUNT);
+  }
+
+  private boolean isScarce(ChannelId channel, MemberId origin) {
+    long nowMillis = self.getTimeMillis();
+    if (componentsByChannel.getOrDefault(channel, List.of()).stream()
+        .anyMatch(component -> component.expiryMillis() > nowMillis)) {
+      return false;
+    }
+    boolean isOriginFirst = false;
+    int laptopCount = 0;
+    for (MemberId member : archiversByChannel.getOrDefault(getArchiveKey(channel), Set.of())) {
+      Archive archive = Objects.requireNonNull(archivesByMember.get(member));
+      if (archive.expiryMillis() > nowMillis) {
+        isOriginFirst |= member.equals(origin);
+        laptopCount += archive.route().member().isLaptop() ? 1 : 0;
+        if (!isOriginFirst || laptopCount >= MIN_LAPTOP_COUNT) {
+          return false;
+        }
+      }
+    }
+    return true;
   }
 
   /** If every member is a neighbor, each has heard of this root directly, and registers at once. */

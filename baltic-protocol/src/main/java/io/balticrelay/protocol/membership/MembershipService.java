@@ -347,6 +347,11 @@ public final class MembershipService implements Membership, Overlay {
   }
 
   @Override
+  public List<ChannelId> takeScarceArchives() {
+    return partitionRepair.takeScarceArchives();
+  }
+
+  @Override
   public void forgetArchiveVisits(ChannelId scope, @Nullable MemberId holder) {
     partitionRepair.forgetArchiveVisits(scope, holder);
   }

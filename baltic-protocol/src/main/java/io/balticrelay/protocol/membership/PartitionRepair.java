@@ -132,6 +132,7 @@ final class PartitionRepair {
   private final List<DirectoryClient> directories = new ArrayList<>();
   private final Map<ChannelId, Discovery> discoveries = new LinkedHashMap<>();
   private Search.Archive archive = new Search.Archive(Search.Archive.NO_ID, List.of());
+  private final Set<ChannelId> scarceArchives = new LinkedHashSet<>();
   private long nextProbeMillis;
   private long nextBackupProbeMillis;
 
@@ -177,6 +178,12 @@ final class PartitionRepair {
     if (!sorted.equals(archive.channels())) {
       renewArchive(sorted);
     }
+  }
+
+  List<ChannelId> takeScarceArchives() {
+    List<ChannelId> channels = new ArrayList<>(scarceArchives);
+    scarceArchives.clear();
+    return channels;
   }
 
   void forgetArchiveVisits(ChannelId scope, @Nullable MemberId holder) {
@@ -560,6 +567,7 @@ final class PartitionRepair {
       long retryMillis = nowMillis + RETRY_BACKOFF.getDelayMillis(0, self.getRandom());
       if (reply.channels().isEmpty() && archiveRegistration.attemptCount > 0) {
         needsArchivedChannels = reply.needsArchivedChannels();
+        scarceArchives.addAll(reply.scarceArchives());
         archiveRegistration.attemptCount = 0;
         archiveRegistration.dueMillis = needsArchivedChannels ? retryMillis : refreshMillis;
       }

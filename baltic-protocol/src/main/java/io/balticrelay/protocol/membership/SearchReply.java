@@ -18,6 +18,8 @@ import java.util.List;
  *     register
  * @param needsArchivedChannels whether the directory lacks the channels of the origin's archive id
  * @param channels the channels of the answered queries
+ * @param scarceArchives some of the origin's archives that no online member carries, and that fewer
+ *     than three online laptops hold
  */
 public record SearchReply(
     ChannelId directory,
@@ -25,7 +27,8 @@ public record SearchReply(
     boolean isConclusive,
     boolean needsArchivedChannels,
     List<ChannelId> channels,
-    List<Entry> entries)
+    List<Entry> entries,
+    List<ChannelId> scarceArchives)
     implements ControlFrame {
   private static final int MAX_ENTRY_COUNT = 16 * Search.MAX_QUERY_COUNT;
 
@@ -59,7 +62,9 @@ public record SearchReply(
         fields.getIsConclusive(),
         fields.getNeedsArchivedChannels(),
         WireReader.decodePacked(fields.getChannels(), Search.MAX_QUERY_COUNT, ChannelId::readFrom),
-        entries);
+        entries,
+        WireReader.decodePacked(
+            fields.getScarceArchives(), Search.MAX_QUERY_COUNT, ChannelId::readFrom));
   }
 
   @Override
@@ -75,6 +80,7 @@ public record SearchReply(
             .setPath(Paths.encodePath(path))
             .setIsConclusive(isConclusive)
             .setNeedsArchivedChannels(needsArchivedChannels)
+            .setScarceArchives(WireWriter.encodePacked(scarceArchives, ChannelId::writeTo))
             .setChannels(WireWriter.encodePacked(channels, ChannelId::writeTo));
     for (Entry entry : entries) {
       fields.addEntries(

@@ -4,6 +4,7 @@ import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.port.UplinkStatus;
 import java.util.Collection;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What messaging needs from the membership. */
@@ -66,6 +67,14 @@ public interface Overlay {
    * carriers opens one short-lived link to it.
    */
   void setArchivedChannels(Collection<ChannelId> channels);
+
+  /**
+   * Returns the archived channels that, as a directory has reported since the last call, no online
+   * member carries and fewer than three online laptops hold.
+   */
+  default List<ChannelId> takeScarceArchives() {
+    return List.of();
+  }
 
   /**
    * Forgets that this member has linked to archives of {@code scope}, so that it does so again.

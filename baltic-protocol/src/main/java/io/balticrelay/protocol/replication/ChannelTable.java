@@ -72,6 +72,7 @@ public final class ChannelTable implements LogPruner.Host {
   private final Map<ChannelId, Long> nextCheckMillis = new HashMap<>();
 
   private final ArchiveHolders archiveHolders;
+  private final ArchiveRecruiter archiveRecruiter;
   private final Alarm checkAlarm;
   private boolean isRestored;
 
@@ -99,6 +100,7 @@ public final class ChannelTable implements LogPruner.Host {
     this.sessions = sessions;
     this.storedReplicas = new StoredValue(context, "carried-channels", this::writeReplicas);
     this.archiveHolders = new ArchiveHolders(context);
+    this.archiveRecruiter = new ArchiveRecruiter(context);
     this.checkAlarm = context.createAlarm(this::checkNextArchive);
   }
 
@@ -184,6 +186,7 @@ public final class ChannelTable implements LogPruner.Host {
 
   public void removeLink(Link link) {
     advertisedArchives.remove(link);
+    archiveRecruiter.removeLink(link);
     deferredRequests.values().forEach(keys -> keys.keySet().removeIf(key -> key.link == link));
     openChannels.values().forEach(channel -> channel.getArchives().removeLink(link));
   }
@@ -329,7 +332,14 @@ public final class ChannelTable implements LogPruner.Host {
     ChannelId id = recruit.channel();
     if (!isCarried(id)) {
       long newBytes = Math.max(0, recruit.payloadBytes() - archivedBytes.getOrDefault(id, 0L));
-      if (newBytes >= getFreeQuotaBytes()
+      boolean isArchiveRequest = recruit.kind() == RecruitFrame.Kind.ARCHIVE;
+      // Copies are never deleted, so channels without followers must leave space for saving.
+      long reservedBytes =
+          isArchiveRequest || recruit.kind() == RecruitFrame.Kind.UNFOLLOWED
+              ? getQuota().bytes() / 2
+              : 0;
+      if (newBytes >= getFreeQuotaBytes() - reservedBytes
+          || (isArchiveRequest && archivedBytes.containsKey(id))
           || !canCarry(id)
           || (recruiters.size() >= getQuota().replicaCount()
               && !evictReplica(link.getId(), recruit.kind()))
@@ -410,6 +420,12 @@ public final class ChannelTable implements LogPruner.Host {
     storedReplicas.flush();
     archiveHolders.flush();
     checkNextArchive();
+    for (ChannelId id : context.getOverlay().takeScarceArchives()) {
+      Long logBytes = archivedBytes.get(id);
+      if (logBytes != null) {
+        context.tryStoreOperation(() -> archiveRecruiter.recruitReplica(id, logBytes));
+      }
+    }
   }
 
   private void closeChannel(ChannelReplication channel) {

@@ -21,7 +21,11 @@ public record RecruitFrame(ChannelId channel, long payloadBytes, Kind kind)
     /** A post waits for holders. */
     SAVING,
     /** The sender has no capacity, and is asked again after 15 s at the earliest. */
-    REFUSAL
+    REFUSAL,
+    /** Like {@link #AVAILABILITY}, from a replica that sees no follower. */
+    UNFOLLOWED,
+    /** Like {@link #UNFOLLOWED}, from an archive. Only a member without the log accepts. */
+    ARCHIVE
   }
 
   public RecruitFrame(ChannelId channel, long payloadBytes) {

@@ -158,7 +158,9 @@ final class ReplicaPlacement {
     } else if (nowMillis > laptopDeadlineMillis && nowMillis - activeMillis < IDLE_MILLIS / 2) {
       // Idle replicas recruit no successors, or an abandoned channel would be carried for ever.
       isLarge = false;
-      recruitNeighbors(1, RecruitFrame.Kind.AVAILABILITY, true);
+      boolean isFollowed = !isReplica || channel.countPeers(ReplicaPlacement::isFollower) > 0;
+      recruitNeighbors(
+          1, isFollowed ? RecruitFrame.Kind.AVAILABILITY : RecruitFrame.Kind.UNFOLLOWED, true);
       laptopDeadlineMillis = nowMillis + context.addJitter(SHORTAGE_MILLIS);
     }
   }
@@ -217,7 +219,7 @@ final class ReplicaPlacement {
    * @param isShortage false if the channel has enough carriers, but they do not acknowledge
    */
   private void recruitNeighbors(int count, RecruitFrame.Kind kind, boolean isShortage) {
-    boolean isLaptopRequired = kind == RecruitFrame.Kind.AVAILABILITY;
+    boolean isLaptopRequired = kind != RecruitFrame.Kind.SAVING;
     long nowMillis = context.getTimeMillis();
     requestedMillis.values().removeIf(millis -> nowMillis - millis > REQUEST_MEMORY_MILLIS);
     List<Link> candidates = new ArrayList<>();

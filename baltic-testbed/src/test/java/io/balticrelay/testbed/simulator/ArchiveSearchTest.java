@@ -106,6 +106,30 @@ class ArchiveSearchTest {
 
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
+  void lastHolderOfUnfollowedChannelRecruitsLaptops(long seed) {
+    scenario = new Scenario("last holder", seed, 200);
+    holder = scenario.addLaptop(NatType.CONE, CREW);
+    reader = addOfflinePhone(scenario, CREW);
+    int author = scenario.addPhone(NatType.CONE, CREW);
+    for (NatType natType : List.of(NatType.PUBLIC, NatType.CONE, NatType.CONE)) {
+      int successor =
+          scenario.addDevice(DeviceClass.LAPTOP, natType, Scenario.LAPTOP_LINK, false, "other");
+      scenario.addOnline(10, successor, Event.Disk.INTACT);
+    }
+    scenario.addHistory(CREW, List.of(author), 5);
+    scenario.addOffline(1, author, Event.OfflineMode.KILL);
+    unfollowChannel();
+    scenario.addOffline(70, holder, Event.OfflineMode.KILL);
+    scenario.addOnline(80, reader, Event.Disk.INTACT);
+    try (Simulation simulation = createSimulation(scenario)) {
+      runUntil(simulation, 140);
+
+      assertThat(getCrewStatus(simulation, reader).messageCount()).isEqualTo(5);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
   void findsHolderAlthoughAllPeersStartLater(long seed) {
     createScenario(seed, 5, 12);
     scenario.addOnline(15, reader, Event.Disk.INTACT);
