@@ -73,6 +73,7 @@ public final class ChannelTable implements LogPruner.Host {
 
   private final ArchiveHolders archiveHolders;
   private final ArchiveRecruiter archiveRecruiter;
+  private final RecruiterShares shares;
   private final Alarm checkAlarm;
   private boolean isRestored;
 
@@ -101,6 +102,7 @@ public final class ChannelTable implements LogPruner.Host {
     this.storedReplicas = new StoredValue(context, "carried-channels", this::writeReplicas);
     this.archiveHolders = new ArchiveHolders(context);
     this.archiveRecruiter = new ArchiveRecruiter(context);
+    this.shares = new RecruiterShares(context);
     this.checkAlarm = context.createAlarm(this::checkNextArchive);
   }
 
@@ -338,7 +340,7 @@ public final class ChannelTable implements LogPruner.Host {
           isArchiveRequest || recruit.kind() == RecruitFrame.Kind.UNFOLLOWED
               ? getQuota().bytes() / 2
               : 0;
-      if (newBytes >= getFreeQuotaBytes() - reservedBytes
+      if (newBytes >= getFreeQuotaBytes(id, link.getId(), measureUnfollowedLogs()) - reservedBytes
           || (isArchiveRequest && archivedBytes.containsKey(id))
           || !canCarry(id)
           || (recruiters.size() >= getQuota().replicaCount()
@@ -352,6 +354,7 @@ public final class ChannelTable implements LogPruner.Host {
       }
       context.incrementCounter(Counter.REPLICAS_ACCEPTED);
       recruiters.put(id, link.getId());
+      shares.addChannel(id, link.getId());
       storedReplicas.flush();
       publishChannels();
     }
@@ -400,10 +403,14 @@ public final class ChannelTable implements LogPruner.Host {
     for (ChannelId id : new ArrayList<>(unrestoredRoles.keySet())) {
       restoreRole(id, Objects.requireNonNull(unrestoredRoles.remove(id)));
     }
-    boolean isOverQuota = !recruiters.isEmpty() && getFreeQuotaBytes() <= 0;
+    Map<ChannelId, Long> logBytes = recruiters.isEmpty() ? Map.of() : measureUnfollowedLogs();
     boolean isChanged = false;
     for (ChannelReplication channel : new ArrayList<>(openChannels.values())) {
-      channel.getChannel().setOverQuota(isOverQuota);
+      ChannelId id = channel.getChannel().getId();
+      MemberId recruiter = recruiters.get(id);
+      channel
+          .getChannel()
+          .setOverQuota(recruiter != null && getFreeQuotaBytes(id, recruiter, logBytes) <= 0);
       channel.runMaintenance();
       isChanged |= updateRole(channel);
     }
@@ -419,11 +426,12 @@ public final class ChannelTable implements LogPruner.Host {
     }
     storedReplicas.flush();
     archiveHolders.flush();
+    shares.flush();
     checkNextArchive();
     for (ChannelId id : context.getOverlay().takeScarceArchives()) {
-      Long logBytes = archivedBytes.get(id);
-      if (logBytes != null) {
-        context.tryStoreOperation(() -> archiveRecruiter.recruitReplica(id, logBytes));
+      Long archiveBytes = archivedBytes.get(id);
+      if (archiveBytes != null && archiveBytes > 0) {
+        context.tryStoreOperation(() -> archiveRecruiter.recruitReplica(id, archiveBytes));
       }
     }
   }
@@ -446,6 +454,7 @@ public final class ChannelTable implements LogPruner.Host {
     boolean isEmpty = context.getStore().openLog(id).getMessageCount() == 0;
     context.getStore().closeLog(id);
     if (isEmpty && !mayHavePrivateStatements(id)) {
+      shares.removeChannel(id);
       archivedBytes.remove(id);
       archiveHolders.removeChannel(id);
     } else {
@@ -540,15 +549,18 @@ public final class ChannelTable implements LogPruner.Host {
     return context.isLaptop() ? LAPTOP_QUOTA : PHONE_QUOTA;
   }
 
-  private long getFreeQuotaBytes() {
-    long freeBytes = getQuota().bytes();
-    for (long logBytes : archivedBytes.values()) {
-      freeBytes -= logBytes;
-    }
+  private long getFreeQuotaBytes(ChannelId id, MemberId requester, Map<ChannelId, Long> logBytes) {
+    return shares.getAvailableBytes(id, requester, logBytes, getQuota().bytes());
+  }
+
+  private Map<ChannelId, Long> measureUnfollowedLogs() {
+    Map<ChannelId, Long> logBytes = new HashMap<>(archivedBytes);
     for (ChannelId id : getCarriedChannels()) {
-      freeBytes -= isFollowed(id) ? 0 : context.getStore().getLogBytes(id);
+      if (!isFollowed(id)) {
+        logBytes.put(id, context.getStore().getLogBytes(id));
+      }
     }
-    return freeBytes;
+    return logBytes;
   }
 
   private void writeReplicas(WireWriter writer) {

@@ -9,7 +9,6 @@ import io.balticrelay.protocol.message.Hash;
 import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.message.VerifiedRange;
 import io.balticrelay.protocol.replication.RecruitFrame;
-import io.balticrelay.testing.ExpectedFailure;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -27,7 +26,6 @@ class ReplicaQuotaFairnessTest {
   }
 
   @Test
-  @ExpectedFailure("one member can fill the byte quota of a replica")
   void postIsSavedWhileAnotherMemberUsesAllOfTheQuota() {
     assertThat(postAfterOtherMember(QUOTA_MESSAGE_COUNT)).as("holders after 10 min").hasSize(3);
   }
