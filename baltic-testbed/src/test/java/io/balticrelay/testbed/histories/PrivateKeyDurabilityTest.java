@@ -8,6 +8,7 @@ import io.balticrelay.node.BalticException;
 import io.balticrelay.node.BalticNode;
 import io.balticrelay.node.ChannelAccess;
 import io.balticrelay.node.Cursor;
+import io.balticrelay.node.Message;
 import io.balticrelay.node.PostReceipt;
 import io.balticrelay.node.Subscription;
 import io.balticrelay.protocol.identity.ChannelId;
@@ -19,6 +20,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -300,6 +302,34 @@ class PrivateKeyDurabilityTest {
     world.runFor(2 * SETTLE_MILLIS);
 
     assertThat(readTexts(member)).containsExactly("genuine");
+  }
+
+  /** A stream that passed over "second" while its reader was removed would lose that post. */
+  @Test
+  void readmittedMemberResumesByOffsetWithoutAGap() {
+    for (Device device : List.of(member, newcomer)) {
+      addMember(device);
+      followChannel(device);
+    }
+    saveText(creator, "first");
+    member.setDisconnected(true);
+    saveText(newcomer, "other");
+    world.awaitResult(creator.getNode().removeChannelMember(channel, member.id));
+    saveText(creator, "second");
+    member.setDisconnected(false);
+    world.runFor(SETTLE_MILLIS);
+    List<Message> messages = new ArrayList<>();
+    try (Subscription stream = member.getNode().subscribe(channel, Cursor.START)) {
+      messages.addAll(world.awaitResult(stream.readAvailable()));
+    }
+
+    addMember(member);
+    try (Subscription stream =
+        member.getNode().subscribe(channel, messages.get(messages.size() - 1).offset())) {
+      messages.addAll(world.awaitResult(stream.readAvailable()));
+    }
+
+    assertThat(messages).hasSize(3);
   }
 
   private void appendFirstPost(Device target, Device author, Post post) {

@@ -1,0 +1,11 @@
+# A removed member's stream ends before messages that it can read
+
+The bug is open. A tester, a model, found it with `access/removed_member_stream_truncated`.
+
+- **Cause:** catch-up appends feed by feed, so a post from after the removal can precede another author's earlier one. The streams wait
+  at the unreadable post, because a new addition would make it readable. History pages have every readable message.
+- **Attempt:** `PrivateReader.openPost` passed over the unreadable messages of a removed device. With that,
+  `PrivateKeyDurabilityTest#readmittedMemberResumesByOffsetWithoutAGap` fails: the reader gets offsets 1 and 3, is added again, resumes
+  after 3, and never gets the saved post at 2. That silent gap is worse, so the change was undone and the test kept.
+- **Why a salt is not enough:** a `Cursor` could record the pass and fail later, but a plain offset or a message id cannot. A fix needs a
+  log order in which each epoch's messages precede those of later epochs, or a stream with offsets of its own.
