@@ -8,6 +8,9 @@ under `UNSAVED`, and new laptops were online.
 **Fix.** A directory knows the online archives. If a channel has no carrier and fewer than three laptops, it tells one archive,
 whose `ArchiveRecruiter` recruits a laptop that lacks the log. That replica recruits the others.
 
+Under overload a directory misses registrations: in random-fault seed 124160 archives recruited for carried channels, and the seed
+failed. An archive therefore ignores the report while a neighbor carries the channel. A partition can still cause a needless copy.
+
 **Cost.** As laptops come and go, finished channels spread to them, and no copy is deleted. A device therefore accepts a channel
 without an online follower only within half of its byte quota.
 

@@ -26,6 +26,10 @@ final class ArchiveRecruiter {
 
   /** Asks one more laptop, unless each new copy would restart a retention period. */
   void recruitReplica(ChannelId channel, long logBytes) {
+    if (context.getLinks().stream()
+        .anyMatch(link -> link.getNeighbor().getDescriptor().carriesChannel(channel))) {
+      return; // The directory has missed the carriers' registrations, as it can under overload.
+    }
     for (Link link : context.getLinks()) {
       if (link.isLaptop()
           && !link.getNeighbor().isSuspected()
