@@ -9,6 +9,6 @@ had every message. [My fix for read errors](bug-read-error-truncates-log.md) had
 The file is not truncated, and appends go to a new segment. An error in all files still only fails the opening.
 
 **Cost.** The records from that sector on must come from peers, also if the error ends later. If the first record of a segment is
-unreadable and not indexed, the log stays closed until the operator moves that file away.
+unreadable and not indexed, the log stayed closed until [a later fix](bug-bad-first-sector-stops-channel.md).
 
 **Tests.** `ReadErrorTest.continuesInNewSegmentOnceUnindexedTailHasStayedUnreadable`, `givesUpNoRecordWhileAllFilesStayUnreadable`.

@@ -31,7 +31,7 @@ final class DeflatedSegment implements SegmentFile {
   private static final double MAX_SIZE_RATIO = 0.75;
 
   /** A block with the segment's size. Every record header is larger. */
-  private static final int DESCRIPTOR_BYTES = Blocks.FRAME_BYTES + Long.BYTES;
+  static final int DESCRIPTOR_BYTES = Blocks.FRAME_BYTES + Long.BYTES;
 
   private final Path path;
   private final long segmentBytes;

@@ -296,6 +296,11 @@ public final class DiskStore implements MessageStore, Closeable {
         : measureClosedLog(channel);
   }
 
+  /** Returns the timeout for read errors in other modules' files. Any thread may call it. */
+  public ReadErrorTimeout getReadErrorTimeout() {
+    return new ReadErrorTimeout(context);
+  }
+
   /** Returns a recent measurement. Any thread may call it; it may block on the disk. */
   public synchronized DiskUsage getDiskUsage() {
     long wallTimeMillis = System.currentTimeMillis();
@@ -399,10 +404,9 @@ public final class DiskStore implements MessageStore, Closeable {
           isComplete &= log.getOpenLog().writeCheckpointNow();
         }
       } catch (IOException e) {
-        throw new IOException(
-            Disk.createFailure("migrate channel " + channel, context.getDirectory(), e).getMessage()
-                + "; the next start resumes the migration",
-            e);
+        // Each use of the channel opens its log again, and the next start resumes the migration.
+        context.reportFailure("migrate channel " + channel, context.getDirectory(), e);
+        isComplete = false;
       }
       doneBytes += logBytes;
     }

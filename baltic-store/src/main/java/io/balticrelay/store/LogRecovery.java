@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Replays a log's records from its index files, and from the segments where those end. */
 final class LogRecovery {
-  /** One bad sector can make both ends of a file of this size unreadable. */
   private static final int SECTOR_BYTES = 4096;
 
   private final StoreContext context;
@@ -64,6 +63,7 @@ final class LogRecovery {
       LogPrefix checkpoint,
       RecordConsumer consumer)
       throws IOException {
+    restoreLastSegment(context, directory, checkpoint);
     try {
       directory.ensurePlainEnd(context.files());
     } catch (UnreadableFileException expected) {
@@ -76,16 +76,19 @@ final class LogRecovery {
                 .getStartPositions()
                 .subSet(directory.findStartPosition(checkpoint.position()), lastStart))) {
       LogRecovery recovery = new LogRecovery(context, directory, start, checkpoint, consumer);
-      boolean mayBeTorn =
+      SyncState syncState =
           directory.findEndPosition(start) == lastStart
-              && !hasSyncedRecord(context, directory, lastStart)
-              && recovery.isKnownToBePlain();
+              ? readSyncState(context, directory, lastStart)
+              : SyncState.SYNCED;
+      boolean mayBeUnsynced = syncState != SyncState.SYNCED && recovery.isKnownToBePlain();
+      // In the state UNKNOWN, an invalid record counts as damaged, so that none is truncated.
+      boolean mayBeTorn = mayBeUnsynced && syncState == SyncState.UNSYNCED;
       recovery.replaySegment(!mayBeTorn);
       if (mayBeTorn && start + recovery.getRecordBytes() < lastStart) {
         directory.discardLastSegment(context);
         return recovery.activateSegment();
       }
-      if (mayBeTorn && !recovery.unindexedRecords.isEmpty()) {
+      if (mayBeUnsynced && !recovery.unindexedRecords.isEmpty()) {
         recovery.rewriteUnindexedRecords();
         context.files().syncFile(directory.getSegmentPath(start));
       }
@@ -94,6 +97,29 @@ final class LogRecovery {
     LogRecovery last = new LogRecovery(context, directory, lastStart, checkpoint, consumer);
     last.replaySegment(false);
     return last.activateSegment();
+  }
+
+  private static void restoreLastSegment(
+      StoreContext context, SegmentDirectory directory, LogPrefix checkpoint) throws IOException {
+    long start = directory.getStartPositions().last();
+    Path segmentPath = directory.getSegmentPath(start);
+    if (checkpoint.position() <= start
+        && Disk.readFileBytes(segmentPath) == 0
+        && Files.notExists(directory.getIndexPath(start))) {
+      UnreadableSegments.restoreSegment(context, segmentPath);
+    }
+  }
+
+  private static SyncState readSyncState(
+      StoreContext context, SegmentDirectory directory, long start) throws IOException {
+    try {
+      return hasSyncedRecord(context, directory, start) ? SyncState.SYNCED : SyncState.UNSYNCED;
+    } catch (UnreadableFileException e) {
+      if (!new ReadErrorTimeout(context).recordFailure(directory.getSegmentPath(start))) {
+        throw e;
+      }
+      return SyncState.UNKNOWN;
+    }
   }
 
   /** Returns whether a sync of the segment has finished, which proves its predecessor durable. */
@@ -150,6 +176,12 @@ final class LogRecovery {
   /** Makes the replayed segment the log's last. */
   private ActiveSegment activateSegment() throws IOException {
     long recordBytes = getRecordBytes();
+    if (recordBytes == 0 && (formFailure != null || tailFailure != null)) {
+      context.files().deleteFile(directory.getIndexPath(startPosition)); // It has no first entry.
+      UnreadableSegments.renameSegment(context, directory.getSegmentPath(startPosition));
+      context.clock().recordSuccess(directory.getSegmentPath(startPosition));
+      return new ActiveSegment(context, directory, startPosition, 0, 0, List.of());
+    }
     if (segmentFileBytes < recordBytes || formFailure != null || tailFailure != null) {
       if (tailFailure != null) {
         context.files().syncFile(directory.getSegmentPath(startPosition));
@@ -191,17 +223,22 @@ final class LogRecovery {
       return;
     }
     // Only a lasting error in one part of one file ends the segment early. Its bytes stay as they
-    // are.
+    // are. One bad sector can overlap both descriptors of a short file.
     boolean isLocal =
         indexFailure == null
-            && getRecordBytes() > 0
-            && (formFailure == null || fileBytes <= SECTOR_BYTES);
-    if (!isLocal
-        || context.clock().recordFailure(segmentPath) < CheckSchedule.LOSS_DELAY_TICK_COUNT) {
+            && (formFailure == null || fileBytes < SECTOR_BYTES + DeflatedSegment.DESCRIPTOR_BYTES);
+    if (!isLocal || !recordReadFailure(segmentPath)) {
       throw failure;
     }
     context.reportFailure(
         "read the last records, which peers must supply again,", directory.getPath(), failure);
+  }
+
+  /** Returns whether the timeout has expired. A replayed record shows that other reads succeed. */
+  private boolean recordReadFailure(Path segmentPath) {
+    return getRecordBytes() > 0
+        ? context.clock().recordFailure(segmentPath) >= CheckSchedule.LOSS_DELAY_TICK_COUNT
+        : new ReadErrorTimeout(context).recordFailure(segmentPath);
   }
 
   private BlockScanner scanSegment() throws IOException {
@@ -332,6 +369,13 @@ final class LogRecovery {
     for (IndexEntry entry : unindexedRecords) {
       output.write(entry.block());
     }
+  }
+
+  /** Whether a sync of a segment has finished. */
+  private enum SyncState {
+    SYNCED,
+    UNSYNCED,
+    UNKNOWN
   }
 
   private record ScannedRecord(RecordHeader header, long end, boolean isIntact) {}

@@ -236,6 +236,7 @@ final class SegmentDirectory {
   void deleteSegmentsBefore(long startPosition, FileCache files) {
     for (long start : segments.headMap(startPosition).keySet()) {
       segments.remove(start);
+      UnreadableSegments.deleteRenamedFiles(files, getSegmentPath(start));
       for (String suffix :
           List.of(
               DAMAGE_SUFFIX,

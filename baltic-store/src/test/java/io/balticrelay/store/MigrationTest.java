@@ -1,6 +1,7 @@
 package io.balticrelay.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.Post;
@@ -99,6 +100,21 @@ class MigrationTest {
     }
     store.openStore();
     assertContents();
+  }
+
+  @Test
+  void opensWithUnreadableLogAndFinishesAtNextStart() throws IOException {
+    store.disk.isUnreadable = path -> path.startsWith(store.getLogDirectory());
+
+    store.openStore();
+
+    assertThatThrownBy(store::getLog).hasMessageContaining("Input/output error");
+    assertThat(store.directory.resolve("format-2")).exists();
+    store.disk.isUnreadable = path -> false;
+    assertContents();
+    store.restartStore();
+    assertContents();
+    assertThat(store.directory.resolve("format-2")).doesNotExist();
   }
 
   private void resetStore() throws IOException {

@@ -355,6 +355,57 @@ class ReadErrorTest extends SmallStoreFixture {
     store.assertDelivered(feed);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void replacesSegmentWhoseFirstRecordStaysUnreadable(int segmentIndex) throws IOException {
+    int messageCount = failFirstRecord(segmentIndex);
+    Path segment = store.disk.unreadableFile;
+    byte[] bytes = Files.readAllBytes(segment);
+
+    Path renamed = openLogAfterTimeout();
+
+    store.assertDelivered(feed.subList(0, messageCount - 1));
+    store.appendSingly(feed.subList(messageCount - 1, feed.size()));
+    store.disk.unreadableFile = null;
+    store.restartStore();
+    store.assertDelivered(feed);
+    assertThat(renamed).hasBinaryContent(bytes);
+    store.pruneBefore(store.getLog().getAppendPosition());
+    assertThat(renamed).doesNotExist();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void restoresRenamedSegmentThatIsReadableBeforeAnyAppend(int segmentIndex) throws IOException {
+    int messageCount = failFirstRecord(segmentIndex);
+    openLogAfterTimeout();
+    store.restartStore();
+    store.assertDelivered(feed.subList(0, messageCount - 1));
+
+    store.disk.unreadableFile = null;
+    store.restartStore();
+
+    store.assertDelivered(feed.subList(0, messageCount));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void renamesNoSegmentWhileAllFilesStayUnreadable(int segmentIndex) throws IOException {
+    int messageCount = failFirstRecord(segmentIndex);
+    List<Path> files = TestStore.listFiles(store.directory, ".*");
+    store.disk.unreadableFile = null;
+    store.disk.isUnreadable = path -> path.startsWith(store.getLogDirectory());
+
+    for (int count = 0; count < 4; count++) {
+      assertThatThrownBy(store::getLog).hasMessageContaining("Input/output error");
+      store.advanceTime(CheckSchedule.LOSS_DELAY_TICK_COUNT);
+    }
+
+    assertThat(TestStore.listFiles(store.directory, ".*")).isEqualTo(files);
+    store.disk.isUnreadable = path -> false;
+    store.assertDelivered(feed.subList(0, messageCount));
+  }
+
   @Test
   void keepsIndexFileOfSegmentThatAPruningCannotRead() throws IOException {
     store.appendSingly(feed);
@@ -366,6 +417,29 @@ class ReadErrorTest extends SmallStoreFixture {
 
     assertThat(store.getReader().getFloorOffset()).isZero();
     assertThat(store.listSegments().getIndexPath(0)).exists();
+  }
+
+  /** Ends the log with a segment of one unindexed, unreadable record. Returns the message count. */
+  private int failFirstRecord(int segmentIndex) throws IOException {
+    int messageCount = 0;
+    do {
+      store.appendChain(List.of(feed.get(messageCount++)));
+    } while (store.listSegments().getStartPositions().size() <= segmentIndex);
+    store.restartStore();
+    SegmentDirectory segments = store.listSegments();
+    store.disk.unreadableFile = segments.getSegmentPath(segments.getStartPositions().last());
+    return messageCount;
+  }
+
+  /** Returns the new path of the unreadable segment, which stays unreadable. */
+  private Path openLogAfterTimeout() {
+    assertThatThrownBy(store::getLog).hasMessageContaining("Input/output error");
+    store.advanceTime(CheckSchedule.LOSS_DELAY_TICK_COUNT - 1);
+    assertThatThrownBy(store::getLog).hasMessageContaining("Input/output error");
+    store.advanceTime(1);
+    store.getLog();
+    store.disk.unreadableFile = Path.of(store.disk.unreadableFile + "-unreadable-0");
+    return store.disk.unreadableFile;
   }
 
   private void savePosts(int firstPostId, int lastPostId) {
