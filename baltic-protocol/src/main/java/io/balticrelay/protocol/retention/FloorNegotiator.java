@@ -42,6 +42,11 @@ public final class FloorNegotiator implements OfferFilter {
 
   private static final int ANSWER_TIMEOUT_MILLIS = 5_000;
 
+  /** How long a query waits while {@link FloorSelector#needsSecondVote} holds. */
+  private static final int SECOND_VOTE_TIMEOUT_MILLIS = 10_000;
+
+  private static final int REPOLL_DELAY_MILLIS = 1_000;
+
   /** The limit on withheld heads. Further ones are offered again by the next comparison. */
   private static final int MAX_QUERY_COUNT = 32_768;
 
@@ -93,6 +98,7 @@ public final class FloorNegotiator implements OfferFilter {
   private long pollCount;
   private long pollDeadlineMillis;
   private long firstPeerMillis;
+  private long nextPollMillis = Long.MIN_VALUE;
 
   /** What the negotiator needs from the channel's catch-up. */
   public interface Host {
@@ -568,6 +574,8 @@ public final class FloorNegotiator implements OfferFilter {
       alarm.scheduleWithin(PEER_TIMEOUT_MILLIS);
     } else if (channel.countPeers() < MAX_POLLED_PEER_COUNT - 1 && waitMillis > 0) {
       alarm.scheduleWithin(waitMillis);
+    } else if (context.getTimeMillis() < nextPollMillis) {
+      alarm.scheduleWithin(nextPollMillis - context.getTimeMillis());
     } else {
       startPoll();
     }
@@ -673,6 +681,11 @@ public final class FloorNegotiator implements OfferFilter {
       if (!query.announcers.isEmpty()) {
         queries.put(position, query);
       }
+    } else if (!query.isOpenFloor
+        && context.getTimeMillis() - query.startMillis < SECOND_VOTE_TIMEOUT_MILLIS
+        && selector.needsSecondVote(position, votes)) {
+      queries.put(position, query);
+      nextPollMillis = context.getTimeMillis() + REPOLL_DELAY_MILLIS;
     } else if (!context.tryStoreOperation(() -> selector.applyVotes(position, query, votes))) {
       queries.put(position, query);
     } else if (query.isOpenFloor && !query.isRepeat) {

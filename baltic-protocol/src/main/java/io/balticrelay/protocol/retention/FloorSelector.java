@@ -167,6 +167,21 @@ final class FloorSelector {
     return chosen;
   }
 
+  /**
+   * Returns whether one peer's vote would add a pruned floor below {@code position} that the next
+   * holder refutes, because no clock shows its age. That history would follow its successors.
+   */
+  boolean needsSecondVote(FeedPosition position, List<FloorPoll.Vote> votes) {
+    FeedFloor floor = votes.get(0).floor();
+    return votes.size() == 1
+        && floor != null
+        && floor.isPruned()
+        && floor.sequence() < position.sequence()
+        && findSoleWitness(votes.get(0), votes, position.author()) != null
+        && !isAttachable(floor)
+        && !(floor.clock() > 0 && proof.hasEnded(floor.clock(), true));
+  }
+
   /** Returns the peer of {@code chosen}, or null if that is the author or another one agrees. */
   private static @Nullable MemberId findSoleWitness(
       FloorPoll.Vote chosen, List<FloorPoll.Vote> votes, MemberId author) {

@@ -104,6 +104,11 @@ final class FloorServer {
                       request.sinceMillis(),
                       endPosition,
                       found -> {
+                        if (!log.contains(position)) {
+                          // Pruned during the reads. Unknown times would make it seem a fork.
+                          callback.accept(findUnheldAnswer(position, request.sinceMillis()));
+                          return;
+                        }
                         FeedFloor floor =
                             found == null ? null : describeFloor(found, request.sinceMillis());
                         boolean isIncomplete = found != null && floor == null;

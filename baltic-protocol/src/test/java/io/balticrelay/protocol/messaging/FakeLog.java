@@ -40,6 +40,9 @@ final class FakeLog implements ChannelLog {
   /** Whether {@link #readRanges} reports a transient failure. */
   boolean isReadFailing;
 
+  /** Runs at the start of {@link #findFloor}, which a real log executes on another thread. */
+  Runnable floorSearchHook = () -> {};
+
   LongPredicate isUnsaved = postId -> false;
 
   /** The number of floors that were added as gaps. */
@@ -373,6 +376,7 @@ final class FakeLog implements ChannelLog {
   @Override
   public void findFloor(
       FeedPosition head, long sinceMillis, long endPosition, Consumer<FeedFloor> callback) {
+    floorSearchHook.run();
     ArrayDeque<Message> chain = getChain(head, 1);
     FeedFloor floor =
         chain.stream()

@@ -9,6 +9,8 @@ import io.balticrelay.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The fetch of the history below a floor. */
 class HistoryFetchTest extends RetentionFleet {
@@ -66,6 +68,54 @@ class HistoryFetchTest extends RetentionFleet {
     fleet.advanceTime(8_000);
 
     fleet.linkDevices(phone, holder);
+    fleet.advanceTime(10_000);
+
+    assertThat(phone.getLog().getPostIds()).isEqualTo(expectedIds);
+  }
+
+  @Test
+  void fetchesNoPrunedMessageAgainIfPeerPrunesWhileItAnswers() {
+    setRetention(1, 7);
+    postMessages(3);
+    List<VerifiedRange> oldRanges = author.getLog().getRanges();
+    postMessages(3);
+    skipDays(8);
+    FakeDevice holder = fleet.addFollower(DeviceClass.LAPTOP);
+    FakeDevice pruningPeer = fleet.addFollower(DeviceClass.LAPTOP);
+    FakeFleet.storeRanges(List.of(holder, pruningPeer), oldRanges);
+    pruningPeer.getLog().floorSearchHook = () -> pruningPeer.getLog().pruneBefore(Long.MAX_VALUE);
+    FakeDevice follower = laptops.get(1);
+    long position = follower.getLog().getAppendPosition();
+
+    follower.disconnect();
+    fleet.linkToAll(follower, List.of(holder, pruningPeer));
+    fleet.advanceTime(10_000);
+
+    assertThat(pruningPeer.getLog().getFloors(author.id)).isNotEmpty();
+    assertThat(follower.getLog().getAppendPosition()).isEqualTo(position);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void waitsForSecondVoteOnFloorOfAuthorWhoseClockIsAhead(boolean isHolderLinked) {
+    setRetention(1, 7);
+    fleet.wallClockOffsetMillis = 10 * DAY_MILLIS;
+    fleet.advanceTime(20_000);
+    List<Long> oldIds = postMessages(3);
+    List<VerifiedRange> oldRanges = author.getLog().getRanges();
+    fleet.wallClockOffsetMillis = 0;
+    skipDays(8);
+    List<Long> expectedIds = postMessages(2);
+    FakeDevice holder = fleet.addFollower(DeviceClass.LAPTOP);
+    FakeFleet.storeRanges(List.of(holder), oldRanges);
+    FakeDevice phone = fleet.addFollower(DeviceClass.PHONE);
+
+    fleet.linkDevices(phone, laptops.get(1));
+    fleet.advanceTime(5_000);
+    if (isHolderLinked) {
+      fleet.linkDevices(phone, holder);
+      expectedIds.addAll(0, oldIds);
+    }
     fleet.advanceTime(10_000);
 
     assertThat(phone.getLog().getPostIds()).isEqualTo(expectedIds);
