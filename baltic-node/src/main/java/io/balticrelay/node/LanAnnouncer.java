@@ -28,6 +28,7 @@ final class LanAnnouncer implements AutoCloseable {
   private List<InetSocketAddress> announcedAddresses = List.of();
   private long refreshMillis;
   private boolean isClosed;
+  private volatile boolean isIsolated;
 
   /** Starts to announce through {@code discovery}, or if that is null through the default. */
   LanAnnouncer(
@@ -64,13 +65,14 @@ final class LanAnnouncer implements AutoCloseable {
       return;
     }
     scheduler.schedule(POLL_MILLIS, this::pollAddresses);
+    isIsolated = membership.getState() == Membership.State.JOINING;
     List<InetSocketAddress> addresses =
         membership.getState() == Membership.State.OFFLINE
             ? List.of()
             : List.copyOf(transport.getLocalAddresses());
     if (discovery == null
         && addresses.stream().anyMatch(address -> !address.getAddress().isLoopbackAddress())) {
-      discovery = new MdnsDiscovery();
+      discovery = new MdnsDiscovery(() -> isIsolated);
     }
     if (!addresses.equals(announcedAddresses)
         || (!addresses.isEmpty() && scheduler.getTimeMillis() >= refreshMillis)) {

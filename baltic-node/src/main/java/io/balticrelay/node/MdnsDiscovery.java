@@ -1,16 +1,19 @@
 package io.balticrelay.node;
 
+import io.balticrelay.transport.socket.LocalAddresses;
 import java.io.IOException;
 import java.net.DatagramPacket;
 import java.net.Inet4Address;
 import java.net.Inet6Address;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.InterfaceAddress;
 import java.net.NetworkInterface;
 import java.net.SocketException;
 import java.net.SocketTimeoutException;
 import java.net.StandardProtocolFamily;
 import java.net.StandardSocketOptions;
+import java.net.UnknownHostException;
 import java.nio.ByteBuffer;
 import java.nio.channels.DatagramChannel;
 import java.util.ArrayList;
@@ -23,6 +26,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -35,6 +39,8 @@ import org.slf4j.LoggerFactory;
  * <p>A node queries once on each network, and then only repeats its own announcement, so the
  * traffic is linear in the number of nodes. It opens its socket anew each time, because the kernel
  * drops the group membership of an interface that is recreated.
+ *
+ * <p>An interface with IPv4 uses the groups of both families (RFC 6762, section 20).
  */
 final class MdnsDiscovery implements LanDiscovery {
   private static final Logger LOGGER = LoggerFactory.getLogger(MdnsDiscovery.class);
@@ -46,13 +52,16 @@ final class MdnsDiscovery implements LanDiscovery {
   private static final int MAX_REPORTED_COUNT = 1024;
 
   private final int mdnsPort;
-  private final Map<InetSocketAddress, Responder> responders = new HashMap<>();
+  private final BooleanSupplier isIsolated;
+  private final Map<InetSocketAddress, List<Responder>> responders = new HashMap<>();
 
-  MdnsDiscovery() {
-    this(MDNS_PORT);
+  /** While {@code isIsolated} holds, repeats are reported too: the node may have evicted them. */
+  MdnsDiscovery(BooleanSupplier isIsolated) {
+    this(MDNS_PORT, isIsolated);
   }
 
-  MdnsDiscovery(int mdnsPort) {
+  MdnsDiscovery(int mdnsPort, BooleanSupplier isIsolated) {
+    this.isIsolated = isIsolated;
     this.mdnsPort = mdnsPort;
   }
 
@@ -67,16 +76,53 @@ final class MdnsDiscovery implements LanDiscovery {
       Collection<InetSocketAddress> addresses, Consumer<InetSocketAddress> onFound) {
     for (InetSocketAddress address : new ArrayList<>(responders.keySet())) {
       if (!addresses.contains(address)) {
-        Objects.requireNonNull(responders.remove(address)).withdrawAnnouncement();
+        Objects.requireNonNull(responders.remove(address)).forEach(Responder::withdrawAnnouncement);
       }
     }
     for (InetSocketAddress address : addresses) {
-      try {
-        responders.computeIfAbsent(address, key -> new Responder(key, onFound)).renewAnnouncement();
-      } catch (IOException e) {
-        LOGGER.debug("cannot use mDNS at {}", address, e);
+      for (Responder responder :
+          responders.computeIfAbsent(address, key -> createResponders(key, onFound))) {
+        try {
+          responder.renewAnnouncement();
+        } catch (IOException | UnsupportedOperationException e) {
+          LOGGER.debug("cannot use the mDNS group {} at {}", responder.group, address, e);
+        }
       }
     }
+  }
+
+  private List<Responder> createResponders(
+      InetSocketAddress address, Consumer<InetSocketAddress> onFound) {
+    String label = Long.toHexString(UUID.randomUUID().getLeastSignificantBits());
+    List<Responder> created = new ArrayList<>();
+    if (address.getAddress() instanceof Inet4Address) {
+      created.add(new Responder(address, label, "224.0.0.251", onFound));
+    }
+    created.add(new Responder(address, label, "ff02::fb", onFound));
+    return created;
+  }
+
+  /**
+   * Returns the host of an announcement. For an IPv6 {@code source}, that is an address record
+   * within {@code prefixes} if there is one, so that a node in both groups has one address.
+   */
+  private static InetAddress selectHost(
+      InetAddress source, MdnsMessage message, List<InterfaceAddress> prefixes)
+      throws UnknownHostException {
+    if (source instanceof Inet6Address) {
+      for (byte[] address : message.hostAddresses()) {
+        for (InterfaceAddress prefix : prefixes) {
+          InetAddress own = prefix.getAddress();
+          // The source, unlike an address record, has the scope of a link-local address.
+          if (!(own instanceof Inet6Address && own.isLinkLocalAddress())
+              && LocalAddresses.sharesPrefix(
+                  own.getAddress(), address, prefix.getNetworkPrefixLength())) {
+            return InetAddress.getByAddress(address);
+          }
+        }
+      }
+    }
+    return source;
   }
 
   /** Returns one address, IPv4 if possible, of each multicast interface other than loopback. */
@@ -104,11 +150,11 @@ final class MdnsDiscovery implements LanDiscovery {
     return addressesByInterface.values();
   }
 
-  /** The announcement and the search on one interface. */
+  /** The announcement and the search in one group on one interface. */
   private final class Responder {
     private final InetSocketAddress ownAddress;
     private final Consumer<InetSocketAddress> onFound;
-    private final String label = Long.toHexString(UUID.randomUUID().getLeastSignificantBits());
+    private final String label;
     private final InetSocketAddress group;
 
     /** The names and addresses that have been reported; each node repeats its own. */
@@ -117,14 +163,19 @@ final class MdnsDiscovery implements LanDiscovery {
     private @Nullable DatagramChannel channel;
     private int interfaceIndex = -1;
 
-    Responder(InetSocketAddress ownAddress, Consumer<InetSocketAddress> onFound) {
+    Responder(
+        InetSocketAddress ownAddress,
+        String label,
+        String groupHost,
+        Consumer<InetSocketAddress> onFound) {
+      this.label = label;
       this.ownAddress = ownAddress;
       this.onFound = onFound;
-      group = new InetSocketAddress(isIpv4() ? "224.0.0.251" : "ff02::fb", mdnsPort);
+      group = new InetSocketAddress(groupHost, mdnsPort);
     }
 
     private boolean isIpv4() {
-      return ownAddress.getAddress() instanceof Inet4Address;
+      return group.getAddress() instanceof Inet4Address;
     }
 
     void renewAnnouncement() throws IOException {
@@ -150,7 +201,7 @@ final class MdnsDiscovery implements LanDiscovery {
         opened.send(ByteBuffer.wrap(MdnsMessage.encodeQuery()), group);
       }
       sendAnnouncement(opened, TTL_SECONDS);
-      Thread thread = new Thread(() -> receiveMessages(opened), "baltic-mdns");
+      Thread thread = new Thread(() -> receiveMessages(opened, device), "baltic-mdns");
       thread.setDaemon(true);
       thread.start();
     }
@@ -188,7 +239,7 @@ final class MdnsDiscovery implements LanDiscovery {
      * Runs until {@code source} is closed. One answer serves all queries of an interval. The node's
      * own query is among them, and so repeats its first announcement, which Wi-Fi may have lost.
      */
-    private void receiveMessages(DatagramChannel source) {
+    private void receiveMessages(DatagramChannel source, NetworkInterface device) {
       DatagramPacket packet = new DatagramPacket(new byte[MAX_MESSAGE_BYTES], MAX_MESSAGE_BYTES);
       long answerNanos = System.nanoTime();
       boolean isAnswerDue = false;
@@ -202,7 +253,7 @@ final class MdnsDiscovery implements LanDiscovery {
             isAnswerDue = false;
           }
           source.socket().setSoTimeout(isAnswerDue ? (int) waitMillis : 0);
-          isAnswerDue |= receiveMessage(source, packet);
+          isAnswerDue |= receiveMessage(source, device, packet);
         }
       } catch (IOException e) {
         LOGGER.trace("the mDNS socket of {} has ended", ownAddress, e);
@@ -210,8 +261,8 @@ final class MdnsDiscovery implements LanDiscovery {
     }
 
     /** Returns whether the next message asks for this node. */
-    private boolean receiveMessage(DatagramChannel source, DatagramPacket packet)
-        throws IOException {
+    private boolean receiveMessage(
+        DatagramChannel source, NetworkInterface device, DatagramPacket packet) throws IOException {
       try {
         packet.setLength(MAX_MESSAGE_BYTES);
         source.socket().receive(packet);
@@ -226,15 +277,14 @@ final class MdnsDiscovery implements LanDiscovery {
       if (reportedKeys.size() > MAX_REPORTED_COUNT) {
         reportedKeys.clear();
       }
-      // The source, unlike an address record, has the scope of a link-local address.
-      InetAddress host = packet.getAddress();
+      InetAddress host = selectHost(packet.getAddress(), message, device.getInterfaceAddresses());
       message
           .portsByInstance()
           .forEach(
               (instance, port) -> {
                 if (port != 0
                     && !instance.startsWith(label)
-                    && reportedKeys.add(instance + host + port)) {
+                    && (reportedKeys.add(instance + host + port) || isIsolated.getAsBoolean())) {
                   onFound.accept(new InetSocketAddress(host, port));
                 }
               });

@@ -9,8 +9,10 @@ import java.nio.Buffer;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
@@ -21,8 +23,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param questions the names that a query asks for, in lower case
  * @param portsByInstance the live instances of the service that a response announces
+ * @param hostAddresses the data of a response's address records
  */
-record MdnsMessage(Set<String> questions, Map<String, Integer> portsByInstance) {
+record MdnsMessage(
+    Set<String> questions, Map<String, Integer> portsByInstance, List<byte[]> hostAddresses) {
   static final String SERVICE_NAME = "_baltic._udp.local";
 
   private static final int RESPONSE_FLAG = 0x8000;
@@ -102,7 +106,7 @@ record MdnsMessage(Set<String> questions, Map<String, Integer> portsByInstance) 
 
   /** Returns null unless {@code input}, from index 0 to its limit, is a valid message. */
   static @Nullable MdnsMessage decodeMessage(ByteBuffer input) {
-    MdnsMessage message = new MdnsMessage(new HashSet<>(), new HashMap<>());
+    MdnsMessage message = new MdnsMessage(new HashSet<>(), new HashMap<>(), new ArrayList<>());
     try {
       boolean isResponse = (input.getInt() & RESPONSE_FLAG) != 0;
       int questionCount = input.getChar();
@@ -131,6 +135,10 @@ record MdnsMessage(Set<String> questions, Map<String, Integer> portsByInstance) 
     int dataBytes = input.getChar();
     if (type == TYPE_SRV && ttlSeconds != 0 && name.endsWith("." + SERVICE_NAME)) {
       portsByInstance.put(name, (int) input.getChar(input.position() + SRV_PORT_OFFSET));
+    } else if ((type == TYPE_A && dataBytes == 4) || (type == TYPE_AAAA && dataBytes == 16)) {
+      byte[] address = new byte[dataBytes];
+      input.duplicate().get(address);
+      hostAddresses.add(address);
     }
     ((Buffer) input).position(input.position() + dataBytes);
   }

@@ -38,7 +38,7 @@ final class MdnsDiscoveryTest {
       for (int index = 0; index < NODE_COUNT * RENEWAL_COUNT; index++) {
         int nodeIndex = index % NODE_COUNT;
         if (index == nodeIndex) {
-          nodes.add(new MdnsDiscovery(observer.getLocalPort()));
+          nodes.add(new MdnsDiscovery(observer.getLocalPort(), () -> false));
         }
         nodes
             .get(nodeIndex)

@@ -187,6 +187,21 @@ class ConnectionTest {
   }
 
   @Test
+  void deliversAfterPathMtuFallsBelowBaseSize() {
+    sendFrames(Lane.BULK, 10, 100_000);
+    assertDeliveredWithin(1000);
+    sender.isDropped = (packet, recipient) -> packet.getByteCount() > 1172;
+
+    sendFrames(Lane.LIVE, 5, 2000);
+    for (int heartbeatCount = 0; heartbeatCount < 7; heartbeatCount++) {
+      clock.runFor(2000);
+      sendFrames(Lane.CONTROL, 1, 10);
+    }
+
+    assertDeliveredWithin(1000);
+  }
+
+  @Test
   void closesConnectionWhenSendQueueOverflows() {
     sendFrames(Lane.CONTROL, 22, 200_000);
     assertThat(sender.closed).isEmpty();

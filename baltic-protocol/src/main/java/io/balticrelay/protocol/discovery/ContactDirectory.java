@@ -100,11 +100,15 @@ final class ContactDirectory {
   List<Contact> getLanContacts() {
     List<Contact> contacts = new ArrayList<>();
     for (Contact contact : lanContacts.values()) {
-      if (self.getTransport().isOnLink(contact.addresses.get(0).getAddress())) {
+      if (isOnPresentLan(contact)) {
         contacts.add(contact);
       }
     }
     return contacts;
+  }
+
+  private boolean isOnPresentLan(Contact contact) {
+    return self.getTransport().isOnLink(contact.addresses.get(0).getAddress());
   }
 
   /** Returns the entries of public members, with those that have withdrawn their addresses. */
@@ -264,15 +268,18 @@ final class ContactDirectory {
         if (contacts.size() <= capacity || pool.isEmpty()) {
           return;
         }
-        // Among equals the newest goes, so that replayed records displace nothing.
-        Collections.reverse(pool);
+        // Among equal records the newest goes, so that replayed ones displace nothing. Among equal
+        // announcements the oldest goes, whose member is the likeliest to have left.
+        if (!added.isOnLan) {
+          Collections.reverse(pool);
+        }
       }
       contacts.remove(Collections.max(pool, Comparator.comparingLong(this::getEvictionPriority)));
     }
   }
 
   private long getEvictionPriority(Contact contact) {
-    return contact.addresses.isEmpty()
+    return contact.addresses.isEmpty() || (contact.isOnLan && !isOnPresentLan(contact))
         ? Long.MAX_VALUE
         : 2L * contact.failureCount + (contact.sharesChannel(self.getDescriptor()) ? 0 : 1);
   }

@@ -168,6 +168,7 @@ public final class NatDiscovery implements SessionTable.Listener {
             && (address.getAddress().isSiteLocalAddress() || !PathSelector.isIpv4(address))
             && session.isOnLan()
             && self.getTransport().getLocalAddresses().contains(address);
+    isInside |= address != null && address.getAddress().isLinkLocalAddress();
     reports.receivedAddress = isInside ? null : address;
     if (address != null && !isInside) {
       if (mappedAddresses.isEmpty() && !isLocalPort(address.getPort())) {

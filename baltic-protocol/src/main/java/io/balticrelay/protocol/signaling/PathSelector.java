@@ -306,9 +306,8 @@ public final class PathSelector {
 
   private boolean isDialable(InetSocketAddress address) {
     List<InetSocketAddress> own = new ArrayList<>(getLocalAddresses());
-    // Only a LAN without other addresses has IPv6 link-local ones on its link.
     boolean isLinkLocalPeer =
-        !isIpv4(address) && address.getAddress().isLinkLocalAddress() && isOnLink(address);
+        address.getPort() != 0 && address.getAddress().isLinkLocalAddress() && isOnLink(address);
     if (!(isUnicast(address) || isLinkLocalPeer) || own.contains(address)) {
       return false;
     }

@@ -327,12 +327,12 @@ public final class ReliableSender implements LossDetector.Listener {
     }
   }
 
-  /** Probes have the base size, so that they pass an MTU black hole. */
+  /** Probes have at most the base size, so that they pass an MTU black hole. */
   private void sendProbes(Output output, long nowMicros) {
     do {
       DataPacket packet = output.createPacket(nowMicros);
       for (LaneSender lane : lanes) {
-        lane.fillPacket(packet, Packet.BASE_BYTES);
+        lane.fillPacket(packet, Math.min(Packet.BASE_BYTES, mtu.getPacketBytes()));
       }
       packet.ackMode = DataPacket.AckMode.IMMEDIATE;
       int byteCount = trackPacket(packet, true, nowMicros).byteCount;

@@ -7,7 +7,6 @@ import java.net.InetSocketAddress;
 import java.net.InterfaceAddress;
 import java.net.NetworkInterface;
 import java.net.SocketException;
-import java.net.UnknownHostException;
 import java.util.ArrayList;
 import java.util.Enumeration;
 import java.util.List;
@@ -16,12 +15,14 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /** The device's interfaces as a socket sees them, read again when the last reading is old. */
-final class LocalAddresses {
+public final class LocalAddresses {
   private static final int MAX_ADDRESS_COUNT = 16;
   private static final long CACHE_NANOS = 2_000_000_000L;
   private static final String[] BRIDGE_NAME_PREFIXES = {
     "docker", "br-", "veth", "virbr", "vmnet", "cni", "lxc"
   };
+
+  final LinkLocalScopes scopes = new LinkLocalScopes();
 
   private final InetSocketAddress bound;
   private final SocketSettings.@Nullable EmulatedInterface emulatedInterface;
@@ -29,7 +30,6 @@ final class LocalAddresses {
   private final List<InterfaceAddress> prefixes = new ArrayList<>();
   private List<InetSocketAddress> addresses = List.of();
   private long readNanos;
-  private int linkLocalScope;
 
   LocalAddresses(
       InetSocketAddress bound,
@@ -65,6 +65,9 @@ final class LocalAddresses {
           emulatedInterface.prefixBits());
     }
     getAddresses();
+    if (scopes.isOnLink(address)) {
+      return true;
+    }
     for (InterfaceAddress prefix : prefixes) {
       if (sharesPrefix(
           prefix.getAddress().getAddress(),
@@ -76,7 +79,8 @@ final class LocalAddresses {
     return false;
   }
 
-  static boolean sharesPrefix(byte[] first, byte[] second, int bitCount) {
+  /** Returns whether two addresses are of one family and agree in {@code bitCount} leading bits. */
+  public static boolean sharesPrefix(byte[] first, byte[] second, int bitCount) {
     if (first.length != second.length || bitCount < 1 || bitCount > Byte.SIZE * first.length) {
       return false;
     }
@@ -100,28 +104,14 @@ final class LocalAddresses {
         && (address.isLoopbackAddress() || address.isLinkLocalAddress());
   }
 
-  /** Gives a link-local IPv6 address the scope of the interface that uses such addresses. */
-  InetSocketAddress addScope(InetSocketAddress address) {
-    if (linkLocalScope == 0
-        || !(address.getAddress() instanceof Inet6Address host && host.isLinkLocalAddress())) {
-      return address;
-    }
-    try {
-      return new InetSocketAddress(
-          Inet6Address.getByAddress(null, host.getAddress(), linkLocalScope), address.getPort());
-    } catch (UnknownHostException e) {
-      throw new IllegalStateException("the address " + host + " does not have 16 bytes", e);
-    }
-  }
-
   private void readInterfaces() {
     prefixes.clear();
-    linkLocalScope = 0;
     if (bound.getAddress().isLoopbackAddress()) {
       return;
     }
     List<InterfaceAddress> bridgePrefixes = new ArrayList<>();
     List<InterfaceAddress> linkLocalPrefixes = new ArrayList<>();
+    List<InterfaceAddress> bridgeLinkLocalPrefixes = new ArrayList<>();
     try {
       Enumeration<NetworkInterface> devices = NetworkInterface.getNetworkInterfaces();
       while (devices != null && devices.hasMoreElements()) {
@@ -130,17 +120,21 @@ final class LocalAddresses {
         readInterface(
             device,
             isBridge ? bridgePrefixes : prefixes,
-            isBridge ? new ArrayList<>() : linkLocalPrefixes);
+            isBridge ? bridgeLinkLocalPrefixes : linkLocalPrefixes);
       }
     } catch (SocketException e) {
       LoggerFactory.getLogger(LocalAddresses.class).debug("Cannot list all interfaces", e);
     }
-    // Peers name a link-local address without its scope, so only one interface can use them.
+    // Only a device without another address names a link-local one to its peers.
     if (prefixes.isEmpty() && !linkLocalPrefixes.isEmpty()) {
       prefixes.add(linkLocalPrefixes.get(0));
-      linkLocalScope = ((Inet6Address) linkLocalPrefixes.get(0).getAddress()).getScopeId();
     }
     prefixes.addAll(bridgePrefixes);
+    linkLocalPrefixes.addAll(bridgeLinkLocalPrefixes);
+    List<Integer> scopeIds = new ArrayList<>();
+    linkLocalPrefixes.forEach(
+        prefix -> scopeIds.add(((Inet6Address) prefix.getAddress()).getScopeId()));
+    scopes.setScopeIds(scopeIds);
   }
 
   private void readInterface(

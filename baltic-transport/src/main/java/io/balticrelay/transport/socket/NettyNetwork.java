@@ -211,7 +211,7 @@ final class NettyNetwork implements Network {
     InetAddress host = settings.address().getAddress();
     channel
         .connect(
-            localAddresses.addScope(address),
+            localAddresses.scopes.addScope(address),
             host.isAnyLocalAddress() ? null : new InetSocketAddress(host, 0))
         .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
     return socket;

@@ -20,24 +20,42 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongSupplier;
 
 /**
  * Makes a wildcard socket answer from the address that was dialed. The kernel would choose the
  * source by its routes, and the dialer's NAT would drop the answer. Java cannot set a datagram's
  * source, so each address of a family with several gets a socket of its own, at the same port.
+ *
+ * <p>An address can lose its route and stay on its interface. Packets for a silent peer therefore
+ * also leave from the kernel's choice, and the peer's answer selects the address that works.
  */
 @SuppressWarnings({"FutureReturnValueIgnored", "NullAway.Init"}) // handlerAdded initializes.
 final class SourceAddressRouter extends ChannelDuplexHandler {
   private static final int MAX_PEER_COUNT = 8192;
 
+  /** More than the interval of an active link's heartbeats. */
+  private static final long SILENCE_NANOS = 3_000_000_000L;
+
+  private record Arrival(Channel socket, long timeNanos) {}
+
   private final Map<InetSocketAddress, Channel> socketsByLocalAddress = new HashMap<>();
 
   /** The socket at which each peer's last packet arrived, the least recent peer first. */
-  private final Map<InetSocketAddress, Channel> socketsByPeer =
+  private final Map<InetSocketAddress, Arrival> socketsByPeer =
       new LinkedHashMap<>(16, 0.75f, true);
 
   private final Set<Channel> socketsToFlush = new LinkedHashSet<>();
+  private final LongSupplier nanoClock;
   private ChannelHandlerContext wildcard;
+
+  SourceAddressRouter() {
+    this(System::nanoTime);
+  }
+
+  SourceAddressRouter(LongSupplier nanoClock) {
+    this.nanoClock = nanoClock;
+  }
 
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
@@ -94,14 +112,19 @@ final class SourceAddressRouter extends ChannelDuplexHandler {
 
   @Override
   public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
-    Channel socket =
+    Arrival arrival =
         socketsByPeer.isEmpty() ? null : socketsByPeer.get(((DatagramPacket) message).recipient());
-    if (socket == null || !socket.isWritable()) {
+    if (arrival == null || !arrival.socket().isWritable()) {
+      context.write(message, promise);
+      return;
+    }
+    if (nanoClock.getAsLong() - arrival.timeNanos() > SILENCE_NANOS) {
+      arrival.socket().write(((DatagramPacket) message).retainedDuplicate());
       context.write(message, promise);
     } else {
-      PromiseNotifier.cascade(false, socket.write(message), promise.unvoid());
-      socketsToFlush.add(socket);
+      PromiseNotifier.cascade(false, arrival.socket().write(message), promise.unvoid());
     }
+    socketsToFlush.add(arrival.socket());
   }
 
   @Override
@@ -120,7 +143,9 @@ final class SourceAddressRouter extends ChannelDuplexHandler {
   private final class PacketForwarder extends ChannelInboundHandlerAdapter {
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
-      socketsByPeer.put(((DatagramPacket) message).sender(), context.channel());
+      socketsByPeer.put(
+          ((DatagramPacket) message).sender(),
+          new Arrival(context.channel(), nanoClock.getAsLong()));
       if (socketsByPeer.size() > MAX_PEER_COUNT) {
         socketsByPeer.remove(socketsByPeer.keySet().iterator().next());
       }

@@ -56,6 +56,7 @@ final class UdpSocket extends ChannelInboundHandlerAdapter implements Network.So
     datagram.release();
     if (packet != null) {
       bulkPacketCount += packet.isBulk() ? 1 : 0;
+      network.localAddresses.scopes.recordSource(datagram.sender().getAddress());
       network.transport.receivePacket(packet, this, datagram.sender());
     }
   }
@@ -95,7 +96,7 @@ final class UdpSocket extends ChannelInboundHandlerAdapter implements Network.So
       ByteBuf bytes =
           PacketCodec.encodePacket(packet, context.alloc().directBuffer(packet.getByteCount()));
       context.write(
-          new DatagramPacket(bytes, network.localAddresses.addScope(recipient)),
+          new DatagramPacket(bytes, network.localAddresses.scopes.addScope(recipient)),
           context.voidPromise());
       network.requestFlush(getChannel());
     }

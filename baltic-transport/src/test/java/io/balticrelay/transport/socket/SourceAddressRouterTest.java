@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.balticrelay.transport.Sockets;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -13,9 +14,11 @@ import java.io.IOException;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -27,6 +30,12 @@ class SourceAddressRouterTest {
   @AfterEach
   void stopEventLoop() {
     group.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
+  }
+
+  private static SocketAddress receiveSource(DatagramSocket socket) throws IOException {
+    java.net.DatagramPacket packet = new java.net.DatagramPacket(new byte[1], 1);
+    socket.receive(packet);
+    return packet.getSocketAddress();
   }
 
   @Test
@@ -52,7 +61,8 @@ class SourceAddressRouterTest {
       addresses.add(
           new InetSocketAddress(InetAddress.getByAddress(new byte[] {127, 0, 0, index}), port));
     }
-    SourceAddressRouter router = new SourceAddressRouter();
+    AtomicLong timeNanos = new AtomicLong();
+    SourceAddressRouter router = new SourceAddressRouter(timeNanos::get);
     wildcard.pipeline().addFirst(router);
     group.submit(() -> router.setLocalAddresses(addresses)).sync();
 
@@ -67,6 +77,19 @@ class SourceAddressRouterTest {
       }
       second.setReuseAddress(true);
       assertThatThrownBy(() -> second.bind(addresses.get(1))).isInstanceOf(IOException.class);
+
+      // A silent peer gets each packet from the dialed address and from the kernel's choice.
+      dialer.send(new java.net.DatagramPacket(new byte[1], 1, addresses.get(1)));
+      assertThat(receiveSource(dialer)).isEqualTo(addresses.get(1));
+      timeNanos.set(TimeUnit.SECONDS.toNanos(4));
+      wildcard
+          .writeAndFlush(
+              new DatagramPacket(
+                  Unpooled.wrappedBuffer(new byte[1]),
+                  (InetSocketAddress) dialer.getLocalSocketAddress()))
+          .sync();
+      assertThat(List.of(receiveSource(dialer), receiveSource(dialer)))
+          .containsExactlyInAnyOrderElementsOf(addresses);
     }
   }
 }
