@@ -7,5 +7,5 @@
   first. Completing the future on the waiting thread was rejected: another callback of it could block that thread.
 - **Result:** In one run, the same callbacks took 0.5 s on 73 threads.
 - **Cost:** One more empty task if the wait starts after the completion is queued. A wait through `allOf`, the inner future of
-  `thenCompose`, or a latch marks nothing, and still waits for the queue.
+  `thenCompose`, or a latch marks nothing, and waited for the queue until [a later fix](bug-composed-waits-stall-callbacks.md).
 - **Test:** `AwaitedFutureTest`.

@@ -1,6 +1,7 @@
 package io.balticrelay.node;
 
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  */
 class ApplicationFuture<T> extends GuardedFuture<T> {
   private final ApplicationFutures owner;
+  private final Executor executor;
   private final AtomicReference<@Nullable Outcome<T>> outcome = new AtomicReference<>();
 
   /** Must be complete before this future succeeds. */
@@ -28,6 +30,10 @@ class ApplicationFuture<T> extends GuardedFuture<T> {
       ApplicationFutures owner, @Nullable ApplicationFuture<?> predecessor, boolean wrapsFailure) {
     super(owner.scheduler, null);
     this.owner = owner;
+    this.executor =
+        owner.executor instanceof CallbackExecutor callbacks
+            ? callbacks.selectExecutor()
+            : owner.executor;
     this.predecessor = predecessor;
     this.wrapsFailure = wrapsFailure;
   }
@@ -42,9 +48,9 @@ class ApplicationFuture<T> extends GuardedFuture<T> {
     isScheduled = true;
     if (isAwaited) {
       CallbackExecutor.AwaitedTask task = this::runCompletion;
-      owner.executor.execute(task);
+      executor.execute(task);
     } else {
-      owner.executor.execute(this::runCompletion);
+      executor.execute(this::runCompletion);
     }
   }
 

@@ -1,6 +1,8 @@
 package io.balticrelay.node;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
@@ -16,28 +18,34 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs tasks that may block for any time. While a task is queued, one further worker is starting.
- * It joins the others only once they have stopped taking tasks, so blocked tasks delay no other for
- * long, and slow ones need few threads. Idle threads end by themselves, and no task is rejected.
+ * Runs tasks that may block for any time. Idle threads end by themselves, and no task is rejected.
+ *
+ * <p>Each of several queues has its own workers, so the backlog of one delays no other. One queue
+ * has the ordinary tasks, and one those that a thread waits for. A future that a task creates
+ * completes in the next queue, since that task may wait for it in a way that marks nothing.
  */
 final class CallbackExecutor implements Executor {
   private static final int IDLE_TIMEOUT_SECONDS = 2;
 
-  /** The workers that start without a stall. */
+  /** The workers of one queue that start without a stall. */
   private static final int MIN_WORKER_COUNT = 4;
 
   // The stall that adds a worker grows with their number, so tasks that share a lock limit it.
   private static final long STALL_MICROS_PER_WORKER = 250;
   private static final long MAX_STALL_MICROS = 50_000;
 
-  private final AtomicInteger workerCount = new AtomicInteger();
-  private final AtomicLong takenTaskCount = new AtomicLong();
-  private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
-  private final Queue<Runnable> awaitedTasks = new ConcurrentLinkedQueue<>();
-  private final AtomicBoolean isWorkerStarting = new AtomicBoolean();
+  /** The length of the ring of queues after each of the two first queues. */
+  private static final int NESTED_QUEUE_COUNT = 8;
+
+  @SuppressWarnings("ThreadLocalUsage") // A thread is a worker of only one executor.
+  private final ThreadLocal<TaskQueue> currentQueue = new ThreadLocal<>();
+
+  private final List<TaskQueue> queues = new ArrayList<>();
+  private final TaskQueue awaitedQueue = createQueues();
+  private final TaskQueue ordinaryQueue = createQueues();
   private final Executor threads;
 
-  /** A task that a thread waits for. It runs first, because that thread may be a worker. */
+  /** A task that a thread waits for. That thread may be a worker. */
   interface AwaitedTask extends Runnable {}
 
   CallbackExecutor() {
@@ -55,61 +63,105 @@ final class CallbackExecutor implements Executor {
             threadFactory);
   }
 
+  /** Creates a queue and the ring after it, and returns that queue. */
+  private TaskQueue createQueues() {
+    int firstIndex = queues.size();
+    for (int depth = 0; depth <= NESTED_QUEUE_COUNT; depth++) {
+      queues.add(new TaskQueue(firstIndex + 1 + depth % NESTED_QUEUE_COUNT));
+    }
+    return queues.get(firstIndex);
+  }
+
   @Override
   public void execute(Runnable task) {
-    (task instanceof AwaitedTask ? awaitedTasks : tasks).add(task);
-    startWorker();
+    ordinaryQueue.execute(task);
   }
 
-  private boolean hasTasks() {
-    return !awaitedTasks.isEmpty() || !tasks.isEmpty();
+  /** Returns the executor that completes a future which the calling thread creates. */
+  Executor selectExecutor() {
+    TaskQueue queue = currentQueue.get();
+    return queue == null ? ordinaryQueue : queues.get(queue.nextIndex);
   }
 
-  private @Nullable Runnable pollTask() {
-    Runnable task = awaitedTasks.poll();
-    return task != null ? task : tasks.poll();
-  }
+  /**
+   * While a task is queued, one further worker is starting. It joins the others only once they have
+   * stopped taking tasks, so blocked tasks delay no other for long, and slow ones need few threads.
+   */
+  private final class TaskQueue implements Executor {
+    private final int nextIndex;
+    private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+    private final AtomicInteger workerCount = new AtomicInteger();
+    private final AtomicLong takenTaskCount = new AtomicLong();
+    private final AtomicBoolean isWorkerStarting = new AtomicBoolean();
 
-  private void startWorker() {
-    if (hasTasks() && isWorkerStarting.compareAndSet(false, true)) {
+    /** Whether the last start of a worker has failed. The workers of all queues then help. */
+    private volatile boolean hasStartFailed;
+
+    TaskQueue(int nextIndex) {
+      this.nextIndex = nextIndex;
+    }
+
+    @Override
+    public void execute(Runnable task) {
+      TaskQueue queue = task instanceof AwaitedTask ? awaitedQueue : this;
+      queue.tasks.add(task);
+      queue.startWorker();
+    }
+
+    private @Nullable Runnable pollTask() {
+      for (TaskQueue queue : queues) {
+        Runnable task = queue.hasStartFailed ? queue.tasks.poll() : null;
+        if (task != null) {
+          return task;
+        }
+      }
+      return tasks.poll();
+    }
+
+    private void startWorker() {
+      if (!tasks.isEmpty() && isWorkerStarting.compareAndSet(false, true)) {
+        try {
+          threads.execute(this::runWorker);
+        } catch (OutOfMemoryError e) {
+          // The running workers take the tasks, and the next task or worker tries again.
+          hasStartFailed = true;
+          isWorkerStarting.set(false);
+          LoggerFactory.getLogger(BalticNode.class)
+              .warn("cannot start a thread for callbacks: {}", e.getMessage());
+        }
+      }
+    }
+
+    private void runWorker() {
+      hasStartFailed = false;
+      currentQueue.set(this);
+      awaitStall();
+      workerCount.incrementAndGet();
+      isWorkerStarting.set(false);
       try {
-        threads.execute(this::runWorker);
-      } catch (OutOfMemoryError e) {
-        // The running workers take the tasks, and the next task or worker tries again.
-        isWorkerStarting.set(false);
-        LoggerFactory.getLogger(BalticNode.class)
-            .warn("cannot start a thread for callbacks: {}", e.getMessage());
+        for (Runnable task = pollTask(); task != null; task = pollTask()) {
+          takenTaskCount.incrementAndGet();
+          startWorker();
+          task.run();
+          // One callback's interrupt flag must not reach the next.
+          Thread.interrupted();
+        }
+      } finally {
+        workerCount.decrementAndGet();
       }
     }
-  }
 
-  private void runWorker() {
-    awaitStall();
-    workerCount.incrementAndGet();
-    isWorkerStarting.set(false);
-    try {
-      for (Runnable task = pollTask(); task != null; task = pollTask()) {
-        takenTaskCount.incrementAndGet();
-        startWorker();
-        task.run();
-        // One callback's interrupt flag must not reach the next.
-        Thread.interrupted();
+    /** Returns once the queue is empty, or the present workers do not suffice for it. */
+    private void awaitStall() {
+      long previousCount = -1;
+      while (workerCount.get() >= MIN_WORKER_COUNT
+          && !tasks.isEmpty()
+          && takenTaskCount.get() != previousCount) {
+        previousCount = takenTaskCount.get();
+        LockSupport.parkNanos(
+            TimeUnit.MICROSECONDS.toNanos(
+                Math.min(MAX_STALL_MICROS, STALL_MICROS_PER_WORKER * workerCount.get())));
       }
-    } finally {
-      workerCount.decrementAndGet();
-    }
-  }
-
-  /** Returns once the queue is empty, or the present workers do not suffice for it. */
-  private void awaitStall() {
-    long previousCount = -1;
-    while (workerCount.get() >= MIN_WORKER_COUNT
-        && hasTasks()
-        && takenTaskCount.get() != previousCount) {
-      previousCount = takenTaskCount.get();
-      LockSupport.parkNanos(
-          TimeUnit.MICROSECONDS.toNanos(
-              Math.min(MAX_STALL_MICROS, STALL_MICROS_PER_WORKER * workerCount.get())));
     }
   }
 }

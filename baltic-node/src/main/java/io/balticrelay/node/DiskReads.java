@@ -14,22 +14,24 @@ final class DiskReads {
   private static final int MAX_CONCURRENT_READ_COUNT = 4;
   private static final int CLOSE_TIMEOUT_SECONDS = 5;
 
-  private final Executor executor;
+  private final LimitedExecutor readExecutor;
+  private final LimitedExecutor queryExecutor;
   private final StoreMonitor monitor;
   private final Semaphore permits = new Semaphore(MAX_CONCURRENT_READ_COUNT, true);
   private volatile boolean isClosed;
 
   DiskReads(Executor executor, StoreMonitor monitor) {
-    this.executor = executor;
+    this.readExecutor = new LimitedExecutor(executor, MAX_CONCURRENT_READ_COUNT);
+    this.queryExecutor = new LimitedExecutor(executor, MAX_CONCURRENT_READ_COUNT);
     this.monitor = monitor;
   }
 
-  Executor getExecutor() {
-    return executor;
+  LimitedExecutor getExecutor() {
+    return readExecutor;
   }
 
   CompletableFuture<Void> submitTask(Runnable task) {
-    return supplyResult(
+    return submitRead(
             () ->
                 runRead(
                     () -> {
@@ -39,8 +41,17 @@ final class DiskReads {
         .thenAccept(done -> {});
   }
 
-  /** Runs {@code task} on a thread that may block. */
+  /** Queues a {@code task} that calls {@link #runRead}. It holds no thread while it is queued. */
+  <T> CompletableFuture<T> submitRead(Supplier<T> task) {
+    return supplyAsync(task, readExecutor);
+  }
+
+  /** Runs {@code task} on a thread that may block. It does not wait for the reads. */
   <T> CompletableFuture<T> supplyResult(Supplier<T> task) {
+    return supplyAsync(task, queryExecutor);
+  }
+
+  private static <T> CompletableFuture<T> supplyAsync(Supplier<T> task, Executor executor) {
     try {
       return CompletableFuture.supplyAsync(task, executor);
     } catch (RejectedExecutionException e) {

@@ -1,5 +1,6 @@
 package io.balticrelay.node;
 
+import java.lang.ref.WeakReference;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -10,10 +11,13 @@ import org.jspecify.annotations.Nullable;
 class GuardedFuture<T> extends CompletableFuture<T> {
   private final EventLoopScheduler scheduler;
 
-  /** The future that this stage depends on, or null if the node itself completes this one. */
-  private final @Nullable GuardedFuture<?> root;
+  /**
+   * The future that this stage depends on, or null if the node itself completes this one. The node
+   * holds it while it is pending. After that a stage must not retain its result.
+   */
+  private final @Nullable WeakReference<GuardedFuture<?>> root;
 
-  GuardedFuture(EventLoopScheduler scheduler, @Nullable GuardedFuture<?> root) {
+  GuardedFuture(EventLoopScheduler scheduler, @Nullable WeakReference<GuardedFuture<?>> root) {
     this.scheduler = scheduler;
     this.root = root;
   }
@@ -40,13 +44,14 @@ class GuardedFuture<T> extends CompletableFuture<T> {
   /** Creates the future of each dependent stage. Android calls it only from version 12. */
   @Override
   public <U> CompletableFuture<U> newIncompleteFuture() {
-    return new GuardedFuture<>(scheduler, root == null ? this : root);
+    return new GuardedFuture<>(scheduler, root == null ? new WeakReference<>(this) : root);
   }
 
   /** Reports that a thread is about to wait for this future. */
   void onAwaited() {
-    if (root != null) {
-      root.onAwaited();
+    GuardedFuture<?> rootFuture = root == null ? null : root.get();
+    if (rootFuture != null) {
+      rootFuture.onAwaited();
     }
   }
 

@@ -50,7 +50,7 @@ final class HistoryReader {
       String name, HistoryQuery query, ProtocolSnapshot snapshot) {
     return engine
         .diskReads
-        .supplyResult(() -> tryReadPage(name, query, snapshot))
+        .submitRead(() -> tryReadPage(name, query, snapshot))
         .thenCompose(
             page ->
                 page.isPresent()
@@ -62,7 +62,7 @@ final class HistoryReader {
                             () -> snapshot)
                         .thenCompose(
                             unused ->
-                                engine.diskReads.supplyResult(
+                                engine.diskReads.submitRead(
                                     () -> readPage(name, query, snapshot))));
   }
 

@@ -40,7 +40,7 @@ public final class NodeRuntime implements AutoCloseable {
     cryptoExecutor =
         Executors.newFixedThreadPool(
             cryptoThreadCount, new DefaultThreadFactory("baltic-crypto", true));
-    // Bounded by its users: a store and a subscription each have one task at a time.
+    // Bounded by its users: a store has one task at a time, and DiskReads queues the reads.
     diskExecutor = Executors.newCachedThreadPool(new DefaultThreadFactory("baltic-disk", true));
     callbackExecutor = new CallbackExecutor();
   }

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +31,7 @@ public final class Subscription implements AutoCloseable {
   private static final int MESSAGE_OVERHEAD_BYTES = 512;
 
   private final MessageSource source;
-  private final Executor diskExecutor;
+  private final LimitedExecutor diskExecutor;
   private final ApplicationFutures futures;
   private final Consumer<Subscription> onClosed;
 
@@ -54,7 +53,7 @@ public final class Subscription implements AutoCloseable {
   Subscription(
       MessageSource source,
       Cursor cursor,
-      Executor diskExecutor,
+      LimitedExecutor diskExecutor,
       ApplicationFutures futures,
       Consumer<Subscription> onClosed) {
     this.source = source;
@@ -127,7 +126,7 @@ public final class Subscription implements AutoCloseable {
     shouldRead = true;
     if (!isTaskRunning && canRead()) {
       isTaskRunning = true;
-      diskExecutor.execute(this::serveRequest);
+      diskExecutor.submitTask(this::serveRequest);
     }
   }
 
@@ -183,8 +182,11 @@ public final class Subscription implements AutoCloseable {
     return newRequest;
   }
 
-  /** Completes the read last, when another task can serve the reads of its callbacks. */
-  private void serveRequest() {
+  /**
+   * Returns the completion of the read, which runs when another task can serve the reads of its
+   * callbacks.
+   */
+  private @Nullable Runnable serveRequest() {
     BatchRead decidedRequest = null;
     while (decidedRequest == null) {
       BatchRead currentRequest;
@@ -192,7 +194,7 @@ public final class Subscription implements AutoCloseable {
       synchronized (this) {
         if (!canRead()) {
           isTaskRunning = false;
-          return;
+          return null;
         }
         shouldRead = false;
         currentRequest = Objects.requireNonNull(request);
@@ -206,7 +208,7 @@ public final class Subscription implements AutoCloseable {
         decidedRequest = decideRequest(currentRequest, null, e);
       }
     }
-    decidedRequest.runCompletion();
+    return decidedRequest::runCompletion;
   }
 
   /** Returns {@code currentRequest} if {@code batch} decides it. */
