@@ -20,6 +20,8 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -32,7 +34,8 @@ import java.util.concurrent.TimeUnit;
  * of a private channel.
  */
 public final class Chat {
-  private static final HistoryQuery PAGE = HistoryQuery.NEWEST.withLimit(50);
+  private static final int PAGE_SIZE = 50;
+  private static final HistoryQuery PAGE = HistoryQuery.NEWEST.withLimit(PAGE_SIZE);
 
   private final BalticNode node;
   private final String channel;
@@ -45,6 +48,12 @@ public final class Chat {
 
   /** Up to this offset, only pages print the messages from before {@link #startMillis}. */
   private long historyEndOffset;
+
+  /** The stream's last messages that wait for the first page. Guarded by this. */
+  private final Queue<Message> deferredMessages = new ArrayDeque<>();
+
+  /** Guarded by this. */
+  private long maxPrintedOffset;
 
   private Chat(BalticNode node, String channel) {
     this.node = node;
@@ -81,30 +90,36 @@ public final class Chat {
 
   private synchronized void openConversation() {
     // The offset is taken before the page is read, so that no message falls between the two.
-    long lastOffset = node.getStatus().join().channels().get(channel).messageCount();
+    ChannelProgress progress = node.getStatus().join().channels().get(channel);
     printNextPage();
     if (printedIds.isEmpty()) {
       historyEndOffset = Long.MAX_VALUE;
-      awaitHistory();
+      runWhenReadable(this::printFirstPage);
     }
     for (StoredPost post : node.getStoredPosts().join()) {
       if (post.channel().equals(channel)) {
         trackPost(post.id(), post.copyPayload());
       }
     }
-    printNewMessages(node.subscribe(channel, lastOffset));
+    if (printedIds.isEmpty() || progress.access() == ChannelAccess.READABLE) {
+      printNewMessages(node.subscribe(channel, progress.messageCount()));
+    } else {
+      // The page lacks the messages that this device cannot decrypt yet.
+      long afterOffset = maxPrintedOffset;
+      runWhenReadable(() -> printNewMessages(node.subscribe(channel, afterOffset)));
+    }
   }
 
-  /** A new device or a new member has its first page only after it has caught up and has the keys. */
-  private void awaitHistory() {
+  /** Runs {@code task} once this device has caught up and has the keys. */
+  private void runWhenReadable(Runnable task) {
     node.getStatus()
         .thenAcceptAsync(
             status -> {
               ChannelProgress progress = status.channels().get(channel);
               if (progress.isCaughtUp() && progress.access() == ChannelAccess.READABLE) {
-                printFirstPage();
+                task.run();
               } else {
-                awaitHistory();
+                runWhenReadable(task);
               }
             },
             CompletableFuture.delayedExecutor(200, TimeUnit.MILLISECONDS));
@@ -112,6 +127,7 @@ public final class Chat {
 
   private synchronized void printFirstPage() {
     historyEndOffset = node.getStatus().join().channels().get(channel).messageCount();
+    deferredMessages.clear();
     nextPage = PAGE;
     printNextPage();
   }
@@ -158,7 +174,7 @@ public final class Chat {
         .readNext()
         .thenAcceptAsync(
             messages -> {
-              messages.stream().filter(this::isNew).forEach(this::printMessage);
+              messages.forEach(this::printIfNew);
               printNewMessages(subscription);
             })
         .exceptionally(
@@ -169,10 +185,19 @@ public final class Chat {
             });
   }
 
-  private synchronized boolean isNew(Message message) {
+  private synchronized void printIfNew(Message message) {
     Long timestampMillis = message.timestampMillis();
-    return message.offset() > historyEndOffset
-        || (timestampMillis != null && timestampMillis >= startMillis);
+    if (message.offset() > historyEndOffset
+        || (timestampMillis != null && timestampMillis >= startMillis)) {
+      deferredMessages.forEach(this::printMessage);
+      deferredMessages.clear();
+      printMessage(message);
+    } else if (historyEndOffset == Long.MAX_VALUE) {
+      deferredMessages.add(message);
+      if (deferredMessages.size() > PAGE_SIZE) {
+        deferredMessages.remove();
+      }
+    }
   }
 
   private void resumeReading(Throwable failure) {
@@ -186,7 +211,8 @@ public final class Chat {
     }
   }
 
-  private void printMessage(Message message) {
+  private synchronized void printMessage(Message message) {
+    maxPrintedOffset = Math.max(maxPrintedOffset, message.offset());
     if (printedIds.add(message.id())) {
       MemberId author = message.id().author();
       String name = message.authorName() == null ? author.toString() : message.authorName();
