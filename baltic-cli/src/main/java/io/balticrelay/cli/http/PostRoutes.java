@@ -93,7 +93,7 @@ final class PostRoutes {
                 })
             .exceptionallyCompose(
                 failure ->
-                    findPostedIds(pathParameters.get(0), receipt.ids(), 0, lines.size())
+                    findPostedIds(pathParameters.get(0), receipt.ids(), 0)
                         .thenApply(
                             ids ->
                                 ApiException.fromFailure(failure)
@@ -102,22 +102,22 @@ final class PostRoutes {
   }
 
   /**
-   * Returns the prefix of {@code ids} that the node has accepted before a refusal, by a binary
-   * search for its length from {@code minCount} to {@code maxCount}.
+   * Returns the {@code ids} before the first one from {@code index} on that is not posted. Later
+   * ones may be known from an earlier request with the same key.
    */
   private CompletableFuture<List<MessageId>> findPostedIds(
-      String channel, List<MessageId> ids, int minCount, int maxCount) {
-    if (minCount == maxCount) {
-      return CompletableFuture.completedFuture(ids.subList(0, minCount));
+      String channel, List<MessageId> ids, int index) {
+    if (index == ids.size()) {
+      return CompletableFuture.completedFuture(ids);
     }
-    int index = (minCount + maxCount) / 2;
     return node.getPostStatus(channel, ids.get(index))
         .handle((status, failure) -> failure == null)
-        .thenCompose(
+        // Asynchronous, so that lookups which are already complete do not deepen the stack.
+        .thenComposeAsync(
             isPosted ->
                 isPosted
-                    ? findPostedIds(channel, ids, index + 1, maxCount)
-                    : findPostedIds(channel, ids, minCount, index));
+                    ? findPostedIds(channel, ids, index + 1)
+                    : CompletableFuture.completedFuture(ids.subList(0, index)));
   }
 
   /** ISO-8859-1 maps bytes to characters one to one, so a line keeps its bytes. */

@@ -55,6 +55,7 @@ class ApiServerTest {
           "resume",
           "lines",
           "refused-lines",
+          "corrected-lines",
           "half-close-stalled",
           "raw",
           "empty",
@@ -247,6 +248,20 @@ class ApiServerTest {
                 .skip(1)
                 .map(message -> message.path("id"))
                 .toList());
+  }
+
+  @Test
+  void listsNoLineFromTheRefusedOneOn() {
+    String path = "/v1/channels/corrected-lines/lines";
+    byte[] lines = "a\nb\nc\nd\ne".getBytes(StandardCharsets.UTF_8);
+    HttpResponse<String> reply = client.sendRequest("POST", path, lines, "Idempotency-Key", "k");
+    lines[2] = 'B';
+
+    HttpResponse<String> refusal = client.sendRequest("POST", path, lines, "Idempotency-Key", "k");
+
+    assertThat(refusal.statusCode()).isEqualTo(422);
+    assertThat(parseJson(refusal.body()).path("ids"))
+        .containsExactly(parseJson(reply.body()).at("/ids/0"));
   }
 
   @Test
