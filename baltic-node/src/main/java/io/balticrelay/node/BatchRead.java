@@ -1,7 +1,9 @@
 package io.balticrelay.node;
 
+import java.lang.ref.WeakReference;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -15,19 +17,20 @@ final class BatchRead extends ApplicationFuture<List<Message>> {
   private volatile boolean isAbandoned;
   private volatile boolean isTaken;
 
-  /** Whether another future, such as that of {@code anyOf}, has depended on the completion. */
-  private volatile boolean isRelayed;
+  /** The direct dependents, whose callbacks take the batch unless they are abandoned. */
+  private final List<Stage<?>> stages = new CopyOnWriteArrayList<>();
 
+  private final EventLoopScheduler scheduler;
   private volatile @Nullable Thread completingThread;
   private volatile @Nullable OfferedMessages offeredMessages;
 
   BatchRead(ApplicationFutures owner) {
     super(owner, null, /* wrapsFailure= */ false);
+    scheduler = owner.scheduler;
   }
 
   /** Decides the outcome, without completing this future. */
-  void offerMessages(List<Message> messages) {
-    OfferedMessages result = new OfferedMessages(messages);
+  void offerMessages(OfferedMessages result) {
     offeredMessages = result;
     decideOutcome(result, null);
   }
@@ -38,7 +41,7 @@ final class BatchRead extends ApplicationFuture<List<Message>> {
       super.runCompletion();
       return;
     }
-    isRelayed |= getNumberOfDependents() > 0;
+    removeEndedStages();
     completingThread = Thread.currentThread();
     super.runCompletion();
     completingThread = null;
@@ -51,16 +54,21 @@ final class BatchRead extends ApplicationFuture<List<Message>> {
   }
 
   /**
-   * Withdraws a batch that has reached only another future, whose wait may have timed out. Returns
-   * false if the application has taken or accessed it, or calls from a callback of that future.
+   * Returns another offer of the batch, which may have reached only a future that nobody waits for.
+   * Returns null if the application has taken it, or calls from a callback of such a future.
    */
-  boolean tryWithdrawBatch() {
+  @Nullable OfferedMessages repeatOffer() {
     OfferedMessages messages = offeredMessages;
-    return isRelayed
-        && !isTaken
-        && !Thread.currentThread().equals(completingThread)
-        && messages != null
-        && messages.tryWithdraw();
+    return messages == null || isBatchTaken() || Thread.currentThread().equals(completingThread)
+        ? null
+        : messages.repeatOffer();
+  }
+
+  private boolean isBatchTaken() {
+    OfferedMessages messages = offeredMessages;
+    return isTaken
+        || (messages != null && messages.isAccessed())
+        || stages.stream().anyMatch(stage -> !stage.isAbandoned);
   }
 
   /** Returns whether a wait has timed out, and no thread, callback or future is waiting now. */
@@ -70,7 +78,7 @@ final class BatchRead extends ApplicationFuture<List<Message>> {
 
   /** Returns whether the application has missed this read's batch. */
   boolean isMissed() {
-    return isAbandoned && !isTaken;
+    return isAbandoned && !isBatchTaken();
   }
 
   /** Reports that the subscription returns this read again. */
@@ -111,12 +119,57 @@ final class BatchRead extends ApplicationFuture<List<Message>> {
   /** A callback takes the batch. */
   @Override
   public <U> CompletableFuture<U> newIncompleteFuture() {
-    isTaken = true;
-    return super.newIncompleteFuture();
+    removeEndedStages();
+    Stage<U> stage = new Stage<>(scheduler, this);
+    stages.add(stage);
+    return stage;
+  }
+
+  /** A stage that is complete before this read never gets its batch. */
+  private void removeEndedStages() {
+    stages.removeIf(stage -> stage.isAbandoned || (stage.isDone() && !isDone()));
   }
 
   private List<Message> takeBatch(List<Message> messages) {
     isTaken = true;
     return messages;
+  }
+
+  /** Records a timeout or cancellation, after which its callback or its result may be skipped. */
+  private static final class Stage<T> extends GuardedFuture<T> {
+    volatile boolean isAbandoned;
+
+    Stage(EventLoopScheduler scheduler, BatchRead read) {
+      super(scheduler, new WeakReference<>(read));
+    }
+
+    @Override
+    public boolean complete(T value) {
+      isAbandoned = true;
+      return super.complete(value);
+    }
+
+    @Override
+    public boolean completeExceptionally(Throwable failure) {
+      isAbandoned = true;
+      return super.completeExceptionally(failure);
+    }
+
+    @Override
+    public boolean cancel(boolean mayInterruptIfRunning) {
+      isAbandoned = true;
+      return super.cancel(mayInterruptIfRunning);
+    }
+
+    @Override
+    public T get(long timeout, TimeUnit unit)
+        throws InterruptedException, ExecutionException, TimeoutException {
+      try {
+        return super.get(timeout, unit);
+      } catch (InterruptedException | TimeoutException e) {
+        isAbandoned = true;
+        throw e;
+      }
+    }
   }
 }

@@ -1,33 +1,46 @@
 package io.balticrelay.node;
 
 import java.util.AbstractList;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.RandomAccess;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The result of a read, which the subscription can withdraw until the application first accesses
- * it. A withdrawn list is empty, so each message is visible in exactly one list. Thread-safe.
+ * The result of a read. Several reads may offer one batch: the list that the application accesses
+ * first has its messages, and the others are empty. Reading is thread-safe.
  */
 final class OfferedMessages extends AbstractList<Message> implements RandomAccess {
-  // Guarded by this.
-  private List<Message> messages;
-  private boolean isAccessed;
+  private final List<Message> messages;
+
+  /** The list of this batch that was accessed first. */
+  private final AtomicReference<@Nullable OfferedMessages> owner;
 
   OfferedMessages(List<Message> messages) {
+    this(messages, new AtomicReference<>());
+  }
+
+  private OfferedMessages(
+      List<Message> messages, AtomicReference<@Nullable OfferedMessages> owner) {
     this.messages = messages;
+    this.owner = owner;
   }
 
-  /** Empties this list, unless the application has accessed it. Returns whether it did. */
-  synchronized boolean tryWithdraw() {
-    if (!isAccessed) {
-      messages = List.of();
-    }
-    return !isAccessed;
+  /** Returns whether the application has accessed any list of this batch. */
+  boolean isAccessed() {
+    return owner.get() != null;
   }
 
-  private synchronized List<Message> accessMessages() {
-    isAccessed = true;
-    return messages;
+  /** Returns another list that offers this batch. */
+  OfferedMessages repeatOffer() {
+    return new OfferedMessages(messages, owner);
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private List<Message> accessMessages() {
+    owner.compareAndSet(null, this);
+    return owner.get() == this ? messages : new ArrayList<>();
   }
 
   @Override

@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The subscription cannot see a timeout of another future, such as that of {@code anyOf}. If a
  * batch has reached only such a future, and the application has not accessed the list before its
- * next read, that read returns the batch and the first list is empty.
+ * next read, that read offers the batch again. The list that is accessed first has the messages,
+ * and the other is empty.
  */
 public final class Subscription implements AutoCloseable {
   /** The default limit on the payload bytes of one batch. */
@@ -48,6 +49,7 @@ public final class Subscription implements AutoCloseable {
   private boolean acceptsEmptyBatch;
   private boolean shouldRead = true;
   private boolean isTaskRunning;
+  private boolean isRepeatedSynchronously;
   private @Nullable BalticException closeReason;
 
   Subscription(
@@ -153,8 +155,9 @@ public final class Subscription implements AutoCloseable {
         return request;
       }
       if (hasBatch && batch != null) {
-        if (request.tryWithdrawBatch()) {
-          return repeatBatch(batch);
+        OfferedMessages offer = request.repeatOffer();
+        if (offer != null) {
+          return repeatBatch(offer);
         }
         cursor = batch.end();
       }
@@ -165,6 +168,7 @@ public final class Subscription implements AutoCloseable {
     futures.addFuture(newRequest);
     request = newRequest;
     offeredBatch = null;
+    isRepeatedSynchronously = false;
     isRequestDecided = false;
     this.acceptsEmptyBatch = acceptsEmptyBatch;
     if (shouldRead || acceptsEmptyBatch) {
@@ -173,11 +177,19 @@ public final class Subscription implements AutoCloseable {
     return newRequest;
   }
 
-  /** The read is complete before a future can depend on it, so no batch is withdrawn twice. */
-  private synchronized BatchRead repeatBatch(MessageSource.Batch batch) {
+  /**
+   * Every second repetition completes in a task. Otherwise a callback of {@code anyOf} that reads
+   * again before it accesses its list would recurse without end.
+   */
+  private synchronized BatchRead repeatBatch(OfferedMessages offer) {
     BatchRead newRequest = new BatchRead(futures);
-    newRequest.offerMessages(batch.messages());
-    newRequest.runCompletion();
+    newRequest.offerMessages(offer);
+    isRepeatedSynchronously = !isRepeatedSynchronously;
+    if (isRepeatedSynchronously) {
+      newRequest.runCompletion();
+    } else {
+      newRequest.scheduleCompletion();
+    }
     request = newRequest;
     return newRequest;
   }
@@ -244,7 +256,7 @@ public final class Subscription implements AutoCloseable {
     if (batch == null) {
       currentRequest.decideOutcome(null, failure);
     } else {
-      currentRequest.offerMessages(batch.messages());
+      currentRequest.offerMessages(new OfferedMessages(batch.messages()));
     }
     offeredBatch = batch == null || batch.messages().isEmpty() ? null : batch;
     isRequestDecided = true;

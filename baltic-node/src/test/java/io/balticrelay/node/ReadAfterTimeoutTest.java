@@ -18,6 +18,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each message is delivered once, however the application has waited for an earlier read. */
 class ReadAfterTimeoutTest {
@@ -83,13 +85,59 @@ class ReadAfterTimeoutTest {
   void aReaderThatReadsAheadThroughAnyOfGetsEachMessageOnce() {
     CompletableFuture<List<Message>> relay = relayRead(firstRead);
     saveText("first");
-    List<Message> withdrawnBatch = awaitResult(relay);
+    List<Message> firstBatch = awaitResult(relay);
     List<Message> repeatedBatch = awaitResult(relayRead(subscription.readNext()));
     saveText("second");
 
+    assertThat(decodePayloads(firstBatch)).containsExactly("first");
     assertThat(readTexts()).containsExactly("second");
-    assertThat(withdrawnBatch).isEmpty();
-    assertThat(decodePayloads(repeatedBatch)).containsExactly("first");
+    assertThat(repeatedBatch).isEmpty();
+  }
+
+  @Test
+  void aBatchThatAnyOfMissesRepeatedlyIsKept() {
+    assertTimesOut(relayRead(firstRead));
+    saveText("first");
+    waitUntil(firstRead::isDone);
+    for (int count = 0; count < 3; count++) {
+      waitUntil(relayRead(subscription.readNext())::isDone);
+    }
+    saveText("second");
+
+    assertThat(readTexts()).containsExactly("first");
+    assertThat(readTexts()).containsExactly("second");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"anyOf", "either", "failure", "default", "cancel", "get"})
+  void aStageThatEndsBeforeItsReadConsumesNoMessage(String ending) {
+    CompletableFuture<List<Message>> timer = new CompletableFuture<>();
+    switch (ending) {
+      case "anyOf" -> assertThat(CompletableFuture.anyOf(firstRead, timer)).isNotDone();
+      case "either" -> assertThat(firstRead.applyToEither(timer, List::size)).isNotDone();
+      case "failure" ->
+          firstRead.thenApply(List::size).completeExceptionally(new TimeoutException());
+      case "default" -> firstRead.thenApply(List::size).complete(0);
+      case "cancel" -> firstRead.thenApply(List::size).cancel(false);
+      default -> assertTimesOut(firstRead.exceptionally(failure -> List.of()));
+    }
+    timer.complete(List.of());
+    saveText("first");
+    waitUntil(firstRead::isDone);
+    saveText("second");
+
+    assertThat(readTexts()).containsExactly("first");
+    assertThat(readTexts()).containsExactly("second");
+  }
+
+  @Test
+  void aBatchThatIsAccessedThroughAnyOfAfterATimeoutIsNotRepeated() {
+    assertTimesOut(firstRead);
+    saveText("first");
+    assertThat(decodePayloads(awaitResult(relayRead(firstRead)))).containsExactly("first");
+    saveText("second");
+
+    assertThat(readTexts()).containsExactly("second");
   }
 
   @Test
