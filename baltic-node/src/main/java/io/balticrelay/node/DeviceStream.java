@@ -47,6 +47,7 @@ final class DeviceStream {
   private volatile @Nullable Map<ChannelId, Long> heldCounts;
 
   // Guarded by this.
+  private final DeviceStreamFiles files = new DeviceStreamFiles();
   private @Nullable DeviceStreamLog openLog;
   private boolean isClosed;
 
@@ -394,7 +395,11 @@ final class DeviceStream {
     try {
       Map<ChannelId, String> names = followedChannels.getNames();
       streams.setStepNames(names);
-      log = log == null ? new DeviceStreamLog(directory, streams, random) : log;
+      if (files.deleteUnreadableFiles(streams.getReadErrorTimeout()) && log != null) {
+        log.getIndex().close();
+        log = null;
+      }
+      log = log == null ? new DeviceStreamLog(directory, files, streams, random) : log;
       log.setChannels(names.keySet());
       T result = action.runAction(log, names);
       heldCounts = log.getMerger().countHeldMessages();
@@ -406,6 +411,7 @@ final class DeviceStream {
       }
       throw e;
     } catch (IOException e) {
+      files.deleteUnreadableFiles(streams.getReadErrorTimeout()); // Starts the timeout.
       throw createFailure(e);
     } finally {
       if (openLog == null && log != null) {

@@ -34,6 +34,7 @@ final class DeviceStreamIndex implements Closeable {
   private static final String SEGMENT_SUFFIX = ".order";
 
   private final Path directory;
+  private final DeviceStreamFiles orderFiles;
   private long firstSegmentIndex;
   private long recordCount;
 
@@ -44,8 +45,9 @@ final class DeviceStreamIndex implements Closeable {
   private @Nullable RandomAccessFile activeFile;
 
   /** Opens or creates {@code directory}. The last records may be torn. */
-  DeviceStreamIndex(Path directory) throws IOException {
+  DeviceStreamIndex(Path directory, DeviceStreamFiles orderFiles) throws IOException {
     this.directory = directory;
+    this.orderFiles = orderFiles;
     if (!Files.isDirectory(directory)) {
       Files.createDirectory(directory);
     }
@@ -89,11 +91,7 @@ final class DeviceStreamIndex implements Closeable {
     int count = (int) Math.min(maxCount, DurableFiles.readFileBytes(path) / RECORD_BYTES - start);
     List<IndexRecord> records = new ArrayList<>();
     if (count > 0) {
-      byte[] bytes = new byte[count * RECORD_BYTES];
-      try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "r")) {
-        file.seek((long) start * RECORD_BYTES);
-        file.readFully(bytes);
-      }
+      byte[] bytes = orderFiles.readBytes(path, (long) start * RECORD_BYTES, count * RECORD_BYTES);
       for (int offset = 0;
           offset < bytes.length && hasValidChecksum(bytes, offset, RECORD_BYTES);
           offset += RECORD_BYTES) {
@@ -192,10 +190,7 @@ final class DeviceStreamIndex implements Closeable {
     if (DurableFiles.readFileBytes(path) < position + Integer.BYTES) {
       return null;
     }
-    try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "r")) {
-      file.seek(position);
-      return file.readInt();
-    }
+    return ByteBuffer.wrap(orderFiles.readBytes(path, position, Integer.BYTES)).getInt();
   }
 
   /** Keeps only the stream hashes of those records, by which cursors are checked. */
@@ -211,10 +206,7 @@ final class DeviceStreamIndex implements Closeable {
 
   /** Returns the checkpoint, or null if it is missing or damaged. */
   @Nullable WireReader readCheckpoint() throws IOException {
-    byte[] bytes =
-        Files.notExists(getCheckpointPath())
-            ? new byte[0]
-            : Files.readAllBytes(getCheckpointPath());
+    byte[] bytes = orderFiles.readFile(getCheckpointPath());
     return bytes.length > Integer.BYTES && hasValidChecksum(bytes, 0, bytes.length)
         ? new WireReader(ByteBuffer.wrap(bytes))
         : null;
@@ -224,6 +216,11 @@ final class DeviceStreamIndex implements Closeable {
     byte[] bytes = WireWriter.encodeValue(encoder.andThen(writer -> writer.writeInt(0)));
     writeChecksum(bytes, 0, bytes.length);
     DurableFiles.replaceFile(getCheckpointPath(), bytes);
+  }
+
+  /** Durably empties the checkpoint. */
+  void discardCheckpoint() {
+    DurableFiles.replaceFile(getCheckpointPath(), new byte[0]);
   }
 
   private Path getCheckpointPath() {

@@ -47,20 +47,27 @@ final class DeviceStreamLog {
   private long checkpointWorkCount;
   private int lastStreamHash;
 
-  DeviceStreamLog(Path directory, StoreStreams streams, Random random) throws IOException {
-    this.index = new DeviceStreamIndex(directory);
+  DeviceStreamLog(Path directory, DeviceStreamFiles files, StoreStreams streams, Random random)
+      throws IOException {
+    this.index = new DeviceStreamIndex(directory, files);
     this.streams = streams;
     this.random = random;
     WireReader checkpoint = index.readCheckpoint();
     long floor = checkpoint == null ? 0 : checkpoint.readVarint();
     long recordCount = checkpoint == null ? 0 : checkpoint.readVarint();
-    if (checkpoint == null || recordCount > index.getRecordCount()) {
+    skipSalt = checkpoint == null ? 0 : checkpoint.readInt();
+    lastStreamHash = checkpoint == null ? 0 : checkpoint.readInt();
+    if (checkpoint != null && !mayHavePrefix(recordCount, lastStreamHash)) {
+      // Otherwise a later opening could accept it, once the order has recordCount records again.
+      index.discardCheckpoint();
+      checkpoint = null;
+    }
+    if (checkpoint == null) {
       recordCount = 0;
+      lastStreamHash = 0;
       skipSalt = createSalt();
       merger = new StreamMerger(streams);
     } else {
-      skipSalt = checkpoint.readInt();
-      lastStreamHash = checkpoint.readInt();
       skippedChannels.addAll(checkpoint.readList(Integer.MAX_VALUE, ChannelId::readFrom));
       merger = StreamMerger.readFrom(checkpoint, streams);
     }
@@ -73,6 +80,14 @@ final class DeviceStreamLog {
         appendEntries(merger.finishReplay());
       }
     }
+  }
+
+  /** Returns false if record {@code recordCount} is beyond the end, or has another stream hash. */
+  private boolean mayHavePrefix(long recordCount, int streamHash) throws IOException {
+    return recordCount == 0
+        || (recordCount <= index.getRecordCount()
+            && index.readRecords(recordCount - 1, 1).stream()
+                .allMatch(record -> record.streamHash() == streamHash));
   }
 
   private void replayRecords(long after) throws IOException {

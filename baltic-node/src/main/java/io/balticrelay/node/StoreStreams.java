@@ -11,6 +11,7 @@ import io.balticrelay.protocol.message.HeaderExtension;
 import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.store.ChannelReader;
 import io.balticrelay.store.DiskStore;
+import io.balticrelay.store.ReadErrorTimeout;
 import io.balticrelay.store.StoredMessage;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -54,6 +55,10 @@ final class StoreStreams implements ChannelStreams {
     if (followedChannels.findName(channel) != null) {
       versions.merge(channel, 1L, Long::sum);
     }
+  }
+
+  ReadErrorTimeout getReadErrorTimeout() {
+    return store.getReadErrorTimeout();
   }
 
   ChannelReader getReader(ChannelId channel) {

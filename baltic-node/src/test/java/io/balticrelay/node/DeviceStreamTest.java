@@ -383,6 +383,31 @@ class DeviceStreamTest {
     assertRefused(startNode().subscribeAll(cursor).readNext(), Reason.OFFSET_MISMATCH);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void repeatsNoMessageWithCheckpointOfFormerOrder(boolean isRestored) throws Exception {
+    author.storeMessages("chat", "jobs");
+    readAndClose();
+    Path checkpoint = dataDirectory.resolve("store/device-stream/checkpoint");
+    byte[] staleBytes = Files.readAllBytes(checkpoint);
+    Files.write(checkpoint.resolveSibling("0000000000000000.order"), new byte[0]);
+    for (String channel : List.of("chat", "jobs")) {
+      LogFixture otherAuthor = new LogFixture(dataDirectory);
+      otherAuthor.signMessages(channel, 1, 2);
+      otherAuthor.storeMessages(channel);
+    }
+    BalticNode node = startNode();
+    List<Message> messages = readAll(node, Cursor.START);
+    node.abort();
+    byte[] currentBytes = Files.readAllBytes(checkpoint);
+    if (isRestored) {
+      Files.write(checkpoint, staleBytes);
+    }
+
+    assertThat(readAll(startNode(), Cursor.START)).hasSize(8).isEqualTo(messages);
+    assertThat(currentBytes).isNotEqualTo(staleBytes);
+  }
+
   private int storeTwoSegments() throws Exception {
     int messageCount = DeviceStreamIndex.SEGMENT_RECORD_COUNT + 132;
     for (int first = 5; first < messageCount; first += 64) {

@@ -6,6 +6,7 @@ import static io.balticrelay.node.TestDeployment.decodePayloads;
 import static io.balticrelay.node.TestDeployment.readMessages;
 import static io.balticrelay.node.TestDeployment.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.balticrelay.node.BalticException.Reason;
 import io.balticrelay.protocol.identity.ChannelId;
@@ -173,12 +174,64 @@ class StoreFaultStreamTest {
     try (Recording recording = new Recording()) {
       recording.enable("jdk.FileForce").withoutThreshold();
       recording.start();
-      new DeviceStreamIndex(directory).close();
+      new DeviceStreamIndex(directory, new DeviceStreamFiles()).close();
       recording.dump(events);
     }
 
     assertThat(RecordingFile.readAllEvents(events))
         .anyMatch(event -> file.toString().equals(event.getString("path")));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"checkpoint", "0000000000000000.order"})
+  void rebuildsDeviceStreamOnceItsFileHasStayedUnreadable(String fileName) throws Exception {
+    Path file = makeOrderFileUnreadable(fileName);
+    BalticNode node = startNode("chat");
+    assertReadFails(node, file);
+
+    advanceTicks(10);
+
+    assertThat(decodePayloads(readMessages(node.subscribeAll(Cursor.START), 2)))
+        .containsExactly("1001", "1002");
+  }
+
+  @Test
+  void keepsOrderThatIsReadableAgain() throws Exception {
+    Path file = makeOrderFileUnreadable("0000000000000000.order");
+    BalticNode node = startNode("chat");
+    assertReadFails(node, file);
+    Files.delete(file);
+    Files.createSymbolicLink(file, dataDirectory.resolve("intact"));
+
+    advanceTicks(10);
+
+    assertThat(readMessages(node.subscribeAll(Cursor.START), 2)).hasSize(2);
+    assertThat(file).isSymbolicLink();
+  }
+
+  /** Moves a file of the device stream to "intact", and links its path to a directory. */
+  private Path makeOrderFileUnreadable(String fileName) throws Exception {
+    author.storeMessages("chat");
+    try (BalticNode node = startNode("chat")) {
+      readMessages(node.subscribeAll(Cursor.START), 2);
+    }
+    Path file = dataDirectory.resolve("store/device-stream").resolve(fileName);
+    Files.move(file, dataDirectory.resolve("intact"));
+    // An opening syncs the last segment, which must therefore be a regular file.
+    Files.createFile(file.resolveSibling("0000000000000001.order"));
+    return Files.createSymbolicLink(file, dataDirectory.resolve("store"));
+  }
+
+  private static void assertReadFails(BalticNode node, Path file) {
+    assertThatThrownBy(() -> awaitResult(node.subscribeAll(Cursor.START).readAvailable()))
+        .hasMessageContaining("cannot update the device stream");
+    assertThat(file).isSymbolicLink();
+  }
+
+  private void advanceTicks(int tickCount) {
+    for (int tick = 0; tick < tickCount; tick++) {
+      awaitResult(CompletableFuture.runAsync(store::runMaintenance, protocolExecutor));
+    }
   }
 
   private Path getLogDirectory(String device) {
