@@ -25,8 +25,8 @@ import org.jspecify.annotations.Nullable;
  *     the causes
  * @param unfollowedUnsavedCounts the positive numbers of unsaved own posts in the channels that are
  *     no longer followed
- * @param uncountedChannels the channels whose logs are yet to be opened, so that their numbers of
- *     unsaved own posts may be too low
+ * @param uncountedChannels the channels whose logs are yet to be opened or have unreadable own
+ *     posts, so that their numbers of unsaved own posts may be too low
  */
 public record NodeStatus(
     MemberId id,

@@ -92,7 +92,7 @@ final class StatusChecks {
                 "unsaved",
                 "the logs of "
                     + channelCount
-                    + " channels are not open, and may have unsaved posts",
+                    + " channels are not open or not readable, and may have unsaved posts",
                 "Retry in a few seconds. If this lasts, see the storage checks."));
   }
 

@@ -18,6 +18,7 @@ public final class ChannelReplication {
   private final FeedWriter writer;
   private final ReplicaAcknowledger acknowledger;
   private final ReplicaPlacement placement;
+  private long messageCount;
 
   /** What replication needs from the rest of the channel. */
   public interface Host {
@@ -75,18 +76,33 @@ public final class ChannelReplication {
     acknowledger = new ReplicaAcknowledger(channel, host);
     placement =
         new ReplicaPlacement(channel, writer.getSaves(), archives, publisher.getRecruitLimiter());
+    messageCount = channel.getLog().getMessageCount();
     publisher.addWriter(writer);
   }
 
   /** Returns whether the device's role gives it a reason to keep the channel open. */
   boolean isNeeded() {
     return hasUnsavedPosts()
+        || hasUncountedPosts()
         || switch (channel.getRole()) {
           case FOLLOWER -> true;
           case REPLICA -> !placement.isReplicaRedundant();
           case FORMER_FOLLOWER -> false;
-          case ARCHIVE -> !channel.getPeers().isEmpty();
+          // Only the checks of an open log find the end of a read error.
+          case ARCHIVE ->
+              !channel.getPeers().isEmpty() || !channel.getLog().getDamagedFeedLengths().isEmpty();
         };
+  }
+
+  /** Returns whether an archive has regained unreadable messages since the last call. */
+  boolean detectArchiveRecovery() {
+    long previousCount = messageCount;
+    messageCount = channel.getLog().getMessageCount();
+    return messageCount > previousCount && channel.getRole() == Channel.Role.ARCHIVE;
+  }
+
+  boolean hasUncountedPosts() {
+    return writer.getSaves().getCoverage().hasUncountedMessages();
   }
 
   void setRole(Channel.Role role) {

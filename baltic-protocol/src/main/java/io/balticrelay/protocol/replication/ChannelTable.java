@@ -10,6 +10,7 @@ import io.balticrelay.protocol.context.StoredValue;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
+import io.balticrelay.protocol.port.ChannelLog;
 import io.balticrelay.protocol.port.Counter;
 import io.balticrelay.protocol.reconciliation.Statement;
 import io.balticrelay.protocol.reconciliation.StatementSet;
@@ -257,11 +258,16 @@ public final class ChannelTable implements LogPruner.Host {
     return !isOpen(id) && archivedBytes.containsKey(id);
   }
 
-  /** Returns the closed logs that may have unsaved own messages, and starts to open them. */
+  /** Returns the logs that may have uncounted own messages, and starts to open the closed ones. */
   public List<ChannelId> checkArchives() {
     List<ChannelId> ids = findUncheckedArchives();
     if (!ids.isEmpty()) {
       checkAlarm.scheduleWithin(0);
+    }
+    for (ChannelReplication channel : openChannels.values()) {
+      if (channel.hasUncountedPosts()) {
+        ids.add(channel.getChannel().getId());
+      }
     }
     return ids;
   }
@@ -412,6 +418,11 @@ public final class ChannelTable implements LogPruner.Host {
           .getChannel()
           .setOverQuota(recruiter != null && getFreeQuotaBytes(id, recruiter, logBytes) <= 0);
       channel.runMaintenance();
+      if (channel.detectArchiveRecovery()) {
+        // A new advertisement makes each neighbor repeat its visit.
+        advertisedArchives.values().forEach(ids -> ids.remove(channel.getChannel().getId()));
+        isChanged = true;
+      }
       isChanged |= updateRole(channel);
     }
     List<Channel> carried = new ArrayList<>();
@@ -451,7 +462,8 @@ public final class ChannelTable implements LogPruner.Host {
   }
 
   private void archiveLog(ChannelId id) {
-    boolean isEmpty = context.getStore().openLog(id).getMessageCount() == 0;
+    ChannelLog log = context.getStore().openLog(id);
+    boolean isEmpty = log.getMessageCount() == 0 && log.getDamagedFeedLengths().isEmpty();
     context.getStore().closeLog(id);
     if (isEmpty && !mayHavePrivateStatements(id)) {
       shares.removeChannel(id);

@@ -84,6 +84,14 @@ final class SaveCoverage {
     return heads;
   }
 
+  /** Returns whether damage hides own messages that are not known to be saved. */
+  boolean hasUncountedMessages() {
+    long feedLength = log.getDamagedFeedLength(context.getSelf());
+    return feedLength > 0
+        && watermark.getHolders().keySet().stream()
+            .noneMatch(end -> end.sequence() >= feedLength && isEndSaved(end));
+  }
+
   /** Returns the recorded holders of all heads, whose revocation would make a message unsaved. */
   Set<MemberId> getHeadHolders() {
     Set<MemberId> holders = new TreeSet<>();

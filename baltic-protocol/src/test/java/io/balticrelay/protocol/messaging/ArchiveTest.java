@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.DeviceClass;
+import io.balticrelay.protocol.message.VerifiedRange;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -50,6 +51,27 @@ class ArchiveTest {
     fleet.advanceTime(1_000);
 
     assertThat(reader.getLog().getMessageCount()).isEqualTo(20);
+  }
+
+  @Test
+  void servesLogAgainOnceItsMessagesAreReadable() {
+    List<VerifiedRange> ranges = fleet.createFeed(20, 10);
+    FakeFleet.storeRanges(List.of(holder), ranges);
+    FakeLog log = holder.getLog();
+    log.damagedFeedLengths.put(log.getHeads().get(0).author(), 20L);
+    log.truncateRanges(0);
+    holder.service.unfollowChannel(CHANNEL);
+    fleet.advanceTime(2_000);
+    List<FakeDevice> laptops = fleet.addMesh(3);
+    fleet.linkToAll(holder, laptops);
+    fleet.advanceTime(60_000);
+    assertThat(holder.archivedChannels).containsExactly(CHANNEL);
+
+    log.damagedFeedLengths.clear();
+    ranges.forEach(log::appendRange);
+    fleet.advanceTime(5_000);
+
+    assertThat(laptops).allMatch(laptop -> laptop.getLog().getMessageCount() == 20);
   }
 
   @Test

@@ -89,7 +89,9 @@ final class FakeStore implements MessageStore, Outbox {
 
   @Override
   public long getLogBytes(ChannelId channel) {
-    return logs.containsKey(channel) ? logs.get(channel).getPayloadBytes() : 0;
+    FakeLog log = logs.get(channel);
+    // Damaged messages keep their bytes on the disk.
+    return log == null ? 0 : log.getPayloadBytes() + log.damagedFeedLengths.size();
   }
 
   @Override

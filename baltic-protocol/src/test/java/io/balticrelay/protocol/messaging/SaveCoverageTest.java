@@ -102,6 +102,28 @@ class SaveCoverageTest {
   }
 
   @Test
+  void listsChannelAsUncountedWhileUnsavedPostsAreUnreadable() {
+    List<FakeDevice> holders = fleet.addMesh(3);
+    savePosts(holders, 5);
+    FakeLog log = author.getLog();
+    List<VerifiedRange> ranges = log.getRanges();
+    author.disconnect();
+    log.truncateRanges(0);
+    log.damagedFeedLengths.put(author.id, 5L);
+    assertThat(author.service.checkClosedLogs()).as("the posts are saved").isEmpty();
+
+    revokeHolders(holders);
+    author.service.unfollowChannel(CHANNEL);
+    fleet.advanceTime(30_000);
+    assertThat(author.service.checkClosedLogs()).containsExactly(CHANNEL);
+
+    log.damagedFeedLengths.clear();
+    ranges.forEach(log::appendRange);
+    assertSavedAgain(5);
+    assertThat(author.service.checkClosedLogs()).isEmpty();
+  }
+
+  @Test
   void savesAgainIfWatermarkLacksTheRevokedHolders() {
     List<FakeDevice> holders = fleet.addMesh(3);
     savePosts(holders, 5);
