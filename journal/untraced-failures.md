@@ -14,3 +14,4 @@ Models found these, and none has a directed test.
 - A successor added a member and was killed, and that member stayed at `awaiting_key` (one run).
 - A reader held a message for over 35 s for a predecessor that its `since` excludes, while no holder of that channel was online.
 - `retention/paused_followers_hide_posts` passed for its tester, and a condensed copy failed once for the retention fixer.
+- Random histories 88320012 (`plaintext`) and 88320063 (`order`) failed beside the network fixes. They were not run without them.
