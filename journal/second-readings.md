@@ -372,3 +372,30 @@ The other two refusals are open.
 | `run.py --expected-failures` always exits with 0 | Only for the scripts in `open.txt`. An unexpected pass is only printed, so a fixed script that stays listed guards nothing. |
 
 The later changes up to 0e7a9eca only add tests, and a setting of `FaultyDisk` whose default is the old behavior. They are accepted.
+
+## From 0a75293c to 70630950
+
+Model-reviewed by reading, by a model that wrote none of these changes. It ran no test, and did not review added test methods.
+
+| Change | Verdict |
+| --- | --- |
+| `plain_read_ends_at_pruned_gap` accepts `Baltic-Truncated` | Accepted. The original accepted any marker that it knew. The new path also requires the 410, the exact sequences and an unmarked last response. A client that ignores the header still sees a complete 200. |
+| `PrunedStreamIT`, `SourceAddressRouterTest`, `.ci/run` | Stricter: only more assertions or scripts. |
+| `QuietPeriod.checkSaved` | Stricter. The excuse also requires that the author has no other member's public key, and is counted. That answers its refusal above. |
+| `retryAfterStoreLossMakesLaterPostsFollowTheOriginal` | Stricter: the same release, and exactly two dependencies, the original first. |
+| `PrunedGapTest` damages every segment | As strict: the same payloads and assertions. |
+| `streamWaitsForTheKeyOfAFormerMemberThatIsOffline` first restarts the others while the member is stopped | As strict. A credential grant would otherwise supply the key, so this setup keeps it missing. Every assertion and wait stays. |
+| `PrivateKeyDurabilityTest`'s capacity of 24 | As strict: the existing tests keep six devices and their seed. |
+| `@ExpectedFailure` is gone from `RandomFaultTest`, `UnfollowedPostStatusTest`, `BeaconReplayTest`, `PunchBudgetRestartTest`, `ReplicaQuotaFairnessTest` and `DialInterferenceTest` | Stricter. `BeaconReplayTest` has no expected failure for the remaining case, in which no member saw the roots expire. |
+| `LogFixture`, `FakeLog`, `FakeStore`, `TestNetwork`, `TestTransport`, `VirtualNode`, `Device`, `MdnsDiscoveryTest`, `cluster.py` | As strict: they follow an interface, or add helpers and faults that are off by default. |
+| `aReaderThatReadsAheadThroughAnyOfGetsEachMessageOnce` accesses a list before the third read (dbba0afd, read before its merge) | **Slightly weaker.** The old expectation was a loss. But the old order now runs only in `aBatchThatAnyOfMissesRepeatedlyIsKept`, which cannot see a duplicate. Required: assert there that each relayed list is empty. |
+
+These changes precede 0a75293c, and were read again:
+
+| Change | Verdict |
+| --- | --- |
+| `PostOrderTest` | `neverReleasesDependencyThatWasSaved` is stricter. The limit on statements at 2 s is **weaker**, 60 versions in place of 1, and accepted as the recorded cost of a fix. |
+| `FloorNegotiatorTest` | The awaited floor is as strict only beside `findsFloorOfAwaitedDependencyThatNoComparisonNames`. The gap counts are exact, but **require less**: 1 and 0 in place of 2 and 1. A newcomer is not told of a pruning before its follow. |
+| `FloorTest` | As strict for the range that ends at the floor. The lower range is left to `PrunedPrefixTest`. |
+| `KeyDistributionTest` | As strict: helpers moved to a fixture, and one setup copies more statements. |
+| `ExperimentTest` | As strict as in c5910364. The third for each seed is still only an expected failure. |

@@ -33,7 +33,8 @@ import org.jspecify.annotations.Nullable;
  * }
  * }</pre>
  *
- * <p>All methods are thread-safe, and only {@link #close} and {@link #abort} block. An invalid
+ * <p>All methods are thread-safe. Only {@link #close} and {@link #abort} block, and briefly a first
+ * {@code subscribe} and {@link PostReceipt#id} of a keyed post that is not yet stored. An invalid
  * argument throws {@link IllegalArgumentException} at once; a refusal fails the future with {@link
  * BalticException}. Each future completes in a task of its own, so its callbacks may block and may
  * wait for other futures. A {@link NodeListener} or {@link Digest} that waits for a future gets an
@@ -88,7 +89,8 @@ public final class BalticNode implements AutoCloseable {
   /**
    * Posts at most once for each {@code idempotencyKey} and channel, across restarts. A repeated
    * call returns the progress of the first, or fails with {@link Reason#KEY_CONFLICT} if the store
-   * holds a different payload under the key.
+   * holds a different payload under the key. After the loss of its store, a device detects such a
+   * conflict only once it has caught up, and until then publishes both payloads.
    */
   public PostReceipt postMessage(String channel, byte[] payload, String idempotencyKey) {
     return engine
@@ -391,7 +393,10 @@ public final class BalticNode implements AutoCloseable {
     return futures.publishCall(engine.calls.runCall(membership::disconnect));
   }
 
-  /** On a metered network, the node serves only what no other member can. Not persistent. */
+  /**
+   * On a metered network, the node serves backlogs only to its LAN or to peers that find no other
+   * source, and delivers live messages up to a second later. Not persistent.
+   */
   public CompletableFuture<Void> setMetered(boolean isMetered) {
     return futures.publishCall(engine.calls.runCall(() -> engine.setMetered(isMetered)));
   }

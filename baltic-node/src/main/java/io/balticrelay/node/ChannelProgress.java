@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param heldCount the messages that the device stream holds back for their authors' earlier ones
  * @param unsavedCount the own posts that are not yet saved, and that a loss of this disk may lose
  * @param savedCount the own posts that were saved since the node started
- * @param confirmedAgeMillis the age of the last comparison with a peer, or null if there was none
+ * @param confirmedAgeMillis the time since a compared peer last responded, or null without a
+ *     comparison since a start or wake-up
  * @param eagerPeers the neighbors on the broadcast tree
  * @param lazyPeers the neighbors that exchange only announcements
  * @param access whether this device can read the messages, which {@code syncState} does not tell

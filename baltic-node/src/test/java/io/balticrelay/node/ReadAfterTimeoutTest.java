@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -99,13 +100,15 @@ class ReadAfterTimeoutTest {
     assertTimesOut(relayRead(firstRead));
     saveText("first");
     waitUntil(firstRead::isDone);
+    List<List<Message>> missedBatches = new ArrayList<>();
     for (int count = 0; count < 3; count++) {
-      waitUntil(relayRead(subscription.readNext())::isDone);
+      missedBatches.add(awaitResult(relayRead(subscription.readNext())));
     }
     saveText("second");
 
     assertThat(readTexts()).containsExactly("first");
     assertThat(readTexts()).containsExactly("second");
+    missedBatches.forEach(batch -> assertThat(batch).isEmpty());
   }
 
   @ParameterizedTest

@@ -124,7 +124,7 @@ public final class ControlCommands {
   @Command(
       name = "metered",
       description =
-          "Set whether the network is metered. If so, the node serves only what no other member can.",
+          "Set whether the network is metered. If so, the node serves backlogs only to its LAN or as a last resort.",
       footer = {"", "Example:", "  baltic metered --data phone1 true"})
   public static final class Metered extends ControlCommand {
     @Parameters(

@@ -90,7 +90,7 @@ public final class NodeRunCommand implements Callable<Integer> {
   @Option(names = "--offline", description = "Stay offline until 'baltic connect'.")
   boolean isOffline;
 
-  @Option(names = "--metered", description = "Serve only what no other member can.")
+  @Option(names = "--metered", description = "Serve backlogs only to the LAN or as a last resort.")
   boolean isMetered;
 
   /**

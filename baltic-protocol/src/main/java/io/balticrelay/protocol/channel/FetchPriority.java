@@ -5,6 +5,6 @@ public enum FetchPriority {
   /** Fetched before the others, starting with a preview of its newest messages. */
   HIGH,
   NORMAL,
-  /** No backlog is fetched, apart from the device's own feed. */
+  /** No backlog is fetched, apart from the own feed and what a peer asks the device to hold. */
   PAUSED
 }
