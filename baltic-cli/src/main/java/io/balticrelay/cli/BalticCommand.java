@@ -10,6 +10,7 @@ import io.balticrelay.cli.device.InviteCommand;
 import io.balticrelay.cli.device.NodeCommand;
 import io.balticrelay.cli.device.PostCommand;
 import io.balticrelay.cli.device.PostsCommand;
+import io.balticrelay.cli.device.RetireCommand;
 import io.balticrelay.cli.device.StatusCommand;
 import io.balticrelay.cli.device.TailCommand;
 import io.balticrelay.cli.http.Version;
@@ -43,6 +44,7 @@ final class BalticCommand {
         new HistoryCommand(),
         new StatusCommand(),
         new DoctorCommand(),
+        new RetireCommand(),
         new ControlCommands.Follow(),
         new ControlCommands.Unfollow(),
         new ControlCommands.Connect(),

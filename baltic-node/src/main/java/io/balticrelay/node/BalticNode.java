@@ -402,6 +402,15 @@ public final class BalticNode implements AutoCloseable {
   }
 
   /**
+   * Has three other members acknowledge everything that this device holds. The device can be erased
+   * once its {@link NodeStatus} has no unconfirmed or uncounted channel and no unsaved post. Until
+   * it is closed, the node pauses all channels and counts as nobody's holder.
+   */
+  public CompletableFuture<Void> startRetirement() {
+    return futures.publishCall(engine.calls.runCall(messaging::startRetirement));
+  }
+
+  /**
    * Erases the evidence that a followed channel is behind, for when every holder of the missing
    * messages is lost. It deletes no message, and the node still fetches those that reappear.
    */

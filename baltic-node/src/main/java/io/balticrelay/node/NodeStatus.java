@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  *     no longer followed
  * @param uncountedChannels the channels whose logs are yet to be opened or have unreadable own
  *     posts, so that their numbers of unsaved own posts may be too low
+ * @param isRetiring whether {@link BalticNode#startRetirement} has been called
+ * @param unconfirmedChannels the channels, followed or not, of which this device may have the only
+ *     copy; while it is retiring, those that fewer than three other members have acknowledged
  */
 public record NodeStatus(
     MemberId id,
@@ -45,7 +48,9 @@ public record NodeStatus(
     @Nullable MemberId duplicateIdentityReporter,
     List<NetworkProblem> networkProblems,
     Map<ChannelId, Long> unfollowedUnsavedCounts,
-    List<ChannelId> uncountedChannels) {
+    List<ChannelId> uncountedChannels,
+    boolean isRetiring,
+    List<ChannelId> unconfirmedChannels) {
   /** The constructor of release 0.1.0. */
   public NodeStatus(
       MemberId id,
@@ -75,6 +80,8 @@ public record NodeStatus(
         null,
         List.of(),
         Map.of(),
+        List.of(),
+        false,
         List.of());
   }
 }

@@ -1,5 +1,6 @@
 package io.balticrelay.node;
 
+import io.balticrelay.protocol.channel.FetchPriority;
 import io.balticrelay.protocol.discovery.NetworkProblem;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.membership.Membership;
@@ -48,7 +49,9 @@ final class StatusReader {
         membership.getDuplicateIdentityReporter(),
         Collections.unmodifiableList(problems),
         Collections.unmodifiableMap(unsavedCounts),
-        List.copyOf(engine.protocol.getMessaging().checkClosedLogs()));
+        List.copyOf(engine.protocol.getMessaging().checkClosedLogs()),
+        engine.protocol.getMessaging().isRetiring(),
+        List.copyOf(engine.protocol.getMessaging().listUnconfirmedLogs()));
   }
 
   private static @Nullable String describeRebuild(NodeEngine engine) {
@@ -74,7 +77,9 @@ final class StatusReader {
         engine.posts.getSavedCount(channel),
         status.syncState(),
         status.confirmedAgeMillis() < 0 ? null : status.confirmedAgeMillis(),
-        engine.followedChannels.getPriority(name),
+        engine.protocol.getMessaging().isRetiring()
+            ? FetchPriority.PAUSED
+            : engine.followedChannels.getPriority(name),
         List.copyOf(status.eagerPeers()),
         List.copyOf(status.lazyPeers()),
         engine.privateChannels.getAccess(name));

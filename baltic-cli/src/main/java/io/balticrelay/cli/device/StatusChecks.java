@@ -57,6 +57,22 @@ final class StatusChecks {
                 channel.getKey() + ": the device stream holds back " + heldCount + " messages",
                 "They wait for their authors' earlier messages. If those are lost, run 'baltic release'."));
       }
+    }
+    findings.addAll(checkRetirement(status));
+    if (status.path("retiring").asBoolean()) {
+      findings.add(
+          Finding.createWarning(
+              "retiring",
+              "all channels are paused, and the device acknowledges no post",
+              "Stop the node once 'baltic retire' succeeds. To keep the device, restart the node."));
+    }
+    return findings;
+  }
+
+  /** Returns what the loss of this device could lose. */
+  static List<Finding> checkRetirement(JsonNode status) {
+    List<Finding> findings = new ArrayList<>();
+    for (Map.Entry<String, JsonNode> channel : status.path("channels").properties()) {
       checkUnsaved(channel.getKey(), channel.getValue().path("unsavedCount").asLong())
           .ifPresent(findings::add);
     }
@@ -66,7 +82,25 @@ final class StatusChecks {
             (id, count) ->
                 checkUnsaved(id + " (not followed)", count.asLong()).ifPresent(findings::add));
     checkUncounted(status).ifPresent(findings::add);
+    checkCopies(status).ifPresent(findings::add);
     return findings;
+  }
+
+  static Optional<Finding> checkCopies(JsonNode status) {
+    int channelCount = status.path("unconfirmedChannels").size();
+    if (channelCount == 0) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        status.path("retiring").asBoolean()
+            ? Finding.createWarning(
+                "copies",
+                "fewer than three other members have acknowledged " + channelCount + " channels",
+                "Keep three members online that are not retiring and have space. A damaged log must be repaired first.")
+            : Finding.createWarning(
+                "copies",
+                "no linked member has confirmed a copy of " + channelCount + " channels",
+                "Run 'baltic retire' before you erase or retire this device."));
   }
 
   private static Optional<Finding> checkUnsaved(String channel, long unsavedCount) {

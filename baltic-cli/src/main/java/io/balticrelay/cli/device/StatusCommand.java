@@ -4,8 +4,10 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.balticrelay.cli.ExitCodes;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -123,15 +125,20 @@ public final class StatusCommand implements Callable<Integer> {
         .path("unfollowedUnsavedCounts")
         .forEachEntry((id, count) -> unsavedCounts.put(id, count.asText()));
     status.path("uncountedChannels").forEach(id -> unsavedCounts.put(id.asText(), "?"));
+    Set<String> unconfirmedIds = new HashSet<>();
+    status.path("unconfirmedChannels").forEach(id -> unconfirmedIds.add(id.asText()));
     for (Map.Entry<String, JsonNode> channel : status.path("channels").properties()) {
       JsonNode progress = channel.getValue();
+      boolean isUnconfirmed =
+          unconfirmedIds.remove(progress.path("id").asText())
+              && progress.path("unsavedCount").asLong() == 0;
       boolean isUncounted = unsavedCounts.remove(progress.path("id").asText()) != null;
       System.out.printf(
           channelFormat,
           progress.path("messageCount"),
           progress.path("missingCount"),
           progress.path("heldCount"),
-          isUncounted ? "?" : progress.path("unsavedCount"),
+          isUncounted || isUnconfirmed ? "?" : progress.path("unsavedCount"),
           progress.path("syncState").asText(),
           progress.path("priority").asText(),
           channel.getKey());
@@ -140,7 +147,14 @@ public final class StatusCommand implements Callable<Integer> {
         (id, count) ->
             System.out.printf(
                 channelFormat, "-", "-", "-", count, "-", "-", id + " (not followed)"));
+    unconfirmedIds.removeAll(unsavedCounts.keySet());
+    if (!unconfirmedIds.isEmpty()) {
+      System.out.printf(
+          channelFormat, "-", "-", "-", "?", "-", "-", unconfirmedIds.size() + " not followed");
+    }
     StatusChecks.checkUncounted(status).ifPresent(finding -> System.out.println(finding.message()));
+    StatusChecks.checkCopies(status)
+        .ifPresent(finding -> System.out.println(finding.message() + ". " + finding.advice()));
     for (Map.Entry<String, JsonNode> channel : status.path("channels").properties()) {
       StatusChecks.checkAccess(channel.getKey(), channel.getValue())
           .ifPresent(finding -> System.out.println(finding.message()));

@@ -65,6 +65,10 @@ final class NodeRoutes {
         (exchange, path) -> exchange.sendEmptyWhenComplete(node.disconnect()));
     router.addRoute(
         "POST",
+        "/v1/retire",
+        (exchange, path) -> exchange.sendEmptyWhenComplete(node.startRetirement()));
+    router.addRoute(
+        "POST",
         "/v1/invites",
         (exchange, path) -> sendText(exchange, "offer", node.createInvite()));
     router.addBodyRoute(
@@ -167,6 +171,10 @@ final class NodeRoutes {
         unfollowedCounts,
         "uncountedChannels",
         status.uncountedChannels(),
+        "retiring",
+        status.isRetiring(),
+        "unconfirmedChannels",
+        status.unconfirmedChannels(),
         "counters",
         status.counters());
   }

@@ -88,7 +88,7 @@ public final class Channel {
   }
 
   public FetchPriority getPriority() {
-    return priority;
+    return context.isRetiring() ? FetchPriority.PAUSED : priority;
   }
 
   public void setPriority(FetchPriority priority) {
@@ -129,7 +129,7 @@ public final class Channel {
 
   /** Returns false while the channel is paused or accepts no messages. */
   public boolean isFetchEnabled() {
-    return canAppend() && priority != FetchPriority.PAUSED;
+    return canAppend() && getPriority() != FetchPriority.PAUSED;
   }
 
   public long getSinceMillis() {

@@ -27,6 +27,7 @@ public final class NodeContext extends PortContext {
   private PrivacyPolicy privacyPolicy = PrivacyPolicy.NONE;
   private long lastSyncMillis;
   private boolean isMetered;
+  private boolean isRetiring;
   private boolean isSyncRunning;
   private boolean hasUnsyncedWrites;
 
@@ -50,6 +51,15 @@ public final class NodeContext extends PortContext {
 
   public void setMetered(boolean isMetered) {
     this.isMetered = isMetered;
+  }
+
+  /** Returns whether the device is about to leave for good, and so must not become a holder. */
+  public boolean isRetiring() {
+    return isRetiring;
+  }
+
+  public void markRetiring() {
+    isRetiring = true;
   }
 
   public SharedQuota getSharedQuota() {

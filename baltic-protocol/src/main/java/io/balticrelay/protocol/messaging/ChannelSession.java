@@ -344,6 +344,7 @@ final class ChannelSession
 
   private void onStatus(ChannelPeer peer, StatusFrame status) {
     antiEntropy.onStatus(peer, status);
+    replication.onStatus(peer);
     catchUp.updateState();
   }
 

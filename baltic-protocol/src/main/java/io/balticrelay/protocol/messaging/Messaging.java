@@ -139,6 +139,20 @@ public interface Messaging {
    */
   void setPriority(ChannelId channel, FetchPriority priority);
 
+  /**
+   * Until the process ends, pauses all channels, acknowledges nothing, and has three other members
+   * acknowledge each log.
+   */
+  void startRetirement();
+
+  boolean isRetiring();
+
+  /**
+   * Returns the logs that no linked member is known to hold in full or, after {@link
+   * #startRetirement}, that fewer than three members have acknowledged.
+   */
+  List<ChannelId> listUnconfirmedLogs();
+
   /** On a metered network, the device serves a backlog only to peers that have no other source. */
   void setMetered(boolean isMetered);
 

@@ -261,6 +261,22 @@ public final class MessagingService implements Messaging, Neighbor.Listener, Cha
   }
 
   @Override
+  public void startRetirement() {
+    context.markRetiring();
+    sessions.values().forEach(session -> session.getCatchUp().setPriority(FetchPriority.PAUSED));
+  }
+
+  @Override
+  public boolean isRetiring() {
+    return context.isRetiring();
+  }
+
+  @Override
+  public List<ChannelId> listUnconfirmedLogs() {
+    return table.listUnconfirmedLogs();
+  }
+
+  @Override
   public void setMetered(boolean isMetered) {
     shared.rangeServer().setMetered(isMetered);
   }

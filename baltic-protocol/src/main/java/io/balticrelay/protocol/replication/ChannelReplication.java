@@ -18,6 +18,7 @@ public final class ChannelReplication {
   private final FeedWriter writer;
   private final ReplicaAcknowledger acknowledger;
   private final ReplicaPlacement placement;
+  private final CopyTracker copies;
   private long messageCount;
 
   /** What replication needs from the rest of the channel. */
@@ -76,13 +77,14 @@ public final class ChannelReplication {
     acknowledger = new ReplicaAcknowledger(channel, host);
     placement =
         new ReplicaPlacement(channel, writer.getSaves(), archives, publisher.getRecruitLimiter());
+    copies = new CopyTracker(channel, host.getStatements(), placement);
     messageCount = channel.getLog().getMessageCount();
     publisher.addWriter(writer);
   }
 
   /** Returns whether the device's role gives it a reason to keep the channel open. */
   boolean isNeeded() {
-    return hasUnsavedPosts()
+    return needsHolders()
         || hasUncountedPosts()
         || switch (channel.getRole()) {
           case FOLLOWER -> true;
@@ -119,8 +121,21 @@ public final class ChannelReplication {
     return archives.isAwaitingArchive();
   }
 
-  boolean hasUnsavedPosts() {
-    return writer.hasUnsavedPosts();
+  /** Returns whether own posts, or the whole log of a retiring device, wait for holders. */
+  boolean needsHolders() {
+    return writer.hasUnsavedPosts() || (channel.getContext().isRetiring() && !isCopyConfirmed());
+  }
+
+  boolean isCopyConfirmed() {
+    return copies.isCopyConfirmed();
+  }
+
+  Set<MemberId> getRetirementHolders() {
+    return copies.getHolders();
+  }
+
+  public void onStatus(ChannelPeer peer) {
+    copies.onStatus(peer);
   }
 
   Set<MemberId> getHeadHolders() {
@@ -150,6 +165,7 @@ public final class ChannelReplication {
   public void onPeerRemoved(ChannelPeer peer) {
     writer.removePeer(peer);
     acknowledger.removePeer(peer);
+    copies.removePeer(peer);
   }
 
   public void onRequest(ChannelPeer peer, ReplicateRequest request) {
@@ -158,6 +174,7 @@ public final class ChannelReplication {
 
   public void onAcknowledgement(ChannelPeer peer, Acknowledgement acknowledgement) {
     writer.getSaves().onAcknowledgement(peer, acknowledgement);
+    copies.onAcknowledgement(peer, acknowledgement);
     acknowledger.relayAcknowledgement(peer, acknowledgement);
   }
 
@@ -190,6 +207,7 @@ public final class ChannelReplication {
     writer.runMaintenance();
     archives.runMaintenance();
     placement.runMaintenance();
+    copies.runMaintenance();
   }
 
   void close() {

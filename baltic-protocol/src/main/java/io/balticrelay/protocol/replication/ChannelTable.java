@@ -72,6 +72,9 @@ public final class ChannelTable implements LogPruner.Host {
   /** The earliest time of the next check of each archive that is being opened, or has failed to. */
   private final Map<ChannelId, Long> nextCheckMillis = new HashMap<>();
 
+  /** The holders of each log that a retiring device has closed. An empty log needs none. */
+  private final Map<ChannelId, Set<MemberId>> handedOverArchives = new HashMap<>();
+
   private final ArchiveHolders archiveHolders;
   private final ArchiveRecruiter archiveRecruiter;
   private final RecruiterShares shares;
@@ -274,7 +277,28 @@ public final class ChannelTable implements LogPruner.Host {
 
   private List<ChannelId> findUncheckedArchives() {
     List<ChannelId> ids = new ArrayList<>(archivedBytes.keySet());
-    ids.removeIf(id -> isOpen(id) || archiveHolders.isSaved(id));
+    ids.removeIf(
+        id ->
+            isOpen(id)
+                || (archiveHolders.isSaved(id) && (!context.isRetiring() || isHandedOver(id))));
+    return ids;
+  }
+
+  private boolean isHandedOver(ChannelId id) {
+    Set<MemberId> holders = handedOverArchives.get(id);
+    return holders != null && holders.stream().noneMatch(context.getOverlay()::isRevoked);
+  }
+
+  /** Returns the logs of which no other member is known to hold a whole copy. Opens no log. */
+  public List<ChannelId> listUnconfirmedLogs() {
+    List<ChannelId> ids = new ArrayList<>(archivedBytes.keySet());
+    ids.removeIf(id -> isOpen(id) || isHandedOver(id));
+    openChannels.forEach(
+        (id, channel) -> {
+          if (!channel.isCopyConfirmed()) {
+            ids.add(id);
+          }
+        });
     return ids;
   }
 
@@ -320,7 +344,7 @@ public final class ChannelTable implements LogPruner.Host {
     if (!channel.isNeeded()) {
       closeChannel(channel);
       return true;
-    } else if (!isCarried(id) && channel.hasUnsavedPosts() && canCarry(id)) {
+    } else if (!isCarried(id) && channel.needsHolders() && canCarry(id)) {
       setRole(id, Channel.Role.FORMER_FOLLOWER);
       return true;
     }
@@ -349,6 +373,7 @@ public final class ChannelTable implements LogPruner.Host {
       if (newBytes >= getFreeQuotaBytes(id, link.getId(), measureUnfollowedLogs()) - reservedBytes
           || (isArchiveRequest && archivedBytes.containsKey(id))
           || !canCarry(id)
+          || context.isRetiring()
           || (recruiters.size() >= getQuota().replicaCount()
               && !evictReplica(link.getId(), recruit.kind()))
           || !trySetRole(id, Channel.Role.REPLICA)) {
@@ -453,6 +478,9 @@ public final class ChannelTable implements LogPruner.Host {
       context.incrementCounter(Counter.REPLICAS_RETIRED);
     }
     archiveHolders.recordHolders(id, channel.getHeadHolders());
+    if (context.isRetiring()) {
+      handedOverArchives.put(id, channel.getRetirementHolders());
+    }
     sessions.closeSession(id);
     channel.close();
     openChannels.remove(id);
@@ -517,11 +545,16 @@ public final class ChannelTable implements LogPruner.Host {
   private void setRole(ChannelId id, Channel.Role role) {
     ChannelReplication channel = openChannels.get(id);
     if (channel == null) {
-      openChannels.put(id, sessions.openSession(id, role));
+      channel = sessions.openSession(id, role);
+      openChannels.put(id, channel);
+      if (role == Channel.Role.ARCHIVE && handedOverArchives.containsKey(id)) {
+        channel.getRetirementHolders().addAll(handedOverArchives.get(id));
+      }
     } else {
       channel.setRole(role);
     }
     if (role != Channel.Role.ARCHIVE) {
+      handedOverArchives.remove(id);
       archivedBytes.remove(id);
       archiveHolders.removeChannel(id);
     }

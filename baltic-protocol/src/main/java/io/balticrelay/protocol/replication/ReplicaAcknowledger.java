@@ -186,7 +186,7 @@ final class ReplicaAcknowledger {
     List<FeedPosition> held = new ArrayList<>(positions);
     held.removeIf(
         position -> !isHeldOrExpired(position) || host.isHistoryExcluded(position.author()));
-    if (!held.isEmpty()) {
+    if (!held.isEmpty() && !context.isRetiring()) {
       peer.sendFrame(
           Acknowledgement.signPositions(context.getAuthenticator(), channel.getId(), held));
     }

@@ -218,7 +218,7 @@ final class ReplicaPlacement {
    *
    * @param isShortage false if the channel has enough carriers, but they do not acknowledge
    */
-  private void recruitNeighbors(int count, RecruitFrame.Kind kind, boolean isShortage) {
+  void recruitNeighbors(int count, RecruitFrame.Kind kind, boolean isShortage) {
     boolean isLaptopRequired = kind != RecruitFrame.Kind.SAVING;
     long nowMillis = context.getTimeMillis();
     requestedMillis.values().removeIf(millis -> nowMillis - millis > REQUEST_MEMORY_MILLIS);

@@ -1,0 +1,186 @@
+package io.balticrelay.protocol.replication;
+
+import io.balticrelay.protocol.channel.Channel;
+import io.balticrelay.protocol.channel.ChannelPeer;
+import io.balticrelay.protocol.channel.NodeContext;
+import io.balticrelay.protocol.channel.StatusFrame;
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.message.FeedPosition;
+import io.balticrelay.protocol.reconciliation.Statement;
+import io.balticrelay.protocol.reconciliation.StatementSet;
+import io.balticrelay.protocol.retention.RetentionPolicy;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Determines whether other members hold all of one log. Normally it reads the peers' statuses. On a
+ * retiring device it collects three acknowledgements of every head, and recruits replicas for them.
+ *
+ * <p>Invariant: a retiring device acknowledges nothing, so the heads that it has when it starts to
+ * retire cover all that it has acknowledged, and devices that retire together count none of them.
+ */
+final class CopyTracker {
+  /** How long the membership may search for existing carriers before neighbors are recruited. */
+  private static final int SEARCH_MILLIS = 3_000;
+
+  private final Channel channel;
+  private final NodeContext context;
+  private final StatementSet statements;
+  private final ReplicaPlacement placement;
+
+  /** The members that have acknowledged all of {@link #heads}. */
+  private final Set<MemberId> holders = new HashSet<>();
+
+  /** The peers whose version vector has equaled this log's. */
+  private final Set<ChannelPeer> matchedPeers = new HashSet<>();
+
+  private final Map<ChannelPeer, Set<FeedPosition>> unacknowledgedHeads = new HashMap<>();
+  private @Nullable List<FeedPosition> heads;
+  private boolean wasDamaged;
+  private long startMillis;
+
+  CopyTracker(Channel channel, StatementSet statements, ReplicaPlacement placement) {
+    this.channel = channel;
+    this.context = channel.getContext();
+    this.statements = statements;
+    this.placement = placement;
+  }
+
+  /** Returns the modifiable set, to which a reopened archive adds its earlier holders. */
+  Set<MemberId> getHolders() {
+    return holders;
+  }
+
+  private boolean hasEnoughHolders() {
+    holders.removeIf(context.getOverlay()::isRevoked);
+    return holders.size() >= Publisher.HOLDER_COUNT;
+  }
+
+  /** Returns whether the loss of this device is known to lose nothing of the channel. */
+  boolean isCopyConfirmed() {
+    if (isDamaged()) {
+      return false;
+    } else if (channel.getLog().getMessageCount() == 0 && listRequiredStatements().isEmpty()) {
+      return true;
+    } else if (context.isRetiring()) {
+      return !wasDamaged && hasEnoughHolders();
+    }
+    return channel.countPeers(this::hasCopy) > 0;
+  }
+
+  /** In a busy channel the vectors rarely match, so one match counts while the peer is current. */
+  private boolean hasCopy(ChannelPeer peer) {
+    return hasSameStatements(peer)
+        && peer.getHistoryStartMillis() <= channel.getSinceMillis()
+        && (hasSameVector(peer) || (matchedPeers.contains(peer) && peer.isCaughtUp()));
+  }
+
+  private boolean hasSameVector(ChannelPeer peer) {
+    StatusFrame status = peer.getStatus();
+    return status != null && status.vectorHash() == channel.getLog().getVectorHash();
+  }
+
+  private boolean hasSameStatements(ChannelPeer peer) {
+    StatusFrame status = peer.getStatus();
+    return status != null && status.statementHash() == statements.summarizeItems(0, -1).hash();
+  }
+
+  private boolean isDamaged() {
+    return !channel.getLog().getDamagedFeedLengths().isEmpty();
+  }
+
+  void onStatus(ChannelPeer peer) {
+    if (!matchedPeers.contains(peer) && hasSameVector(peer)) {
+      matchedPeers.add(peer);
+    }
+  }
+
+  /** Forgets an incomplete acknowledgement, since the peer may return with another disk. */
+  void removePeer(ChannelPeer peer) {
+    matchedPeers.remove(peer);
+    unacknowledgedHeads.remove(peer);
+  }
+
+  /** Called once a second. */
+  void runMaintenance() {
+    if (!context.isRetiring() || isCopyConfirmed() || channel.getRole() == Channel.Role.ARCHIVE) {
+      return;
+    }
+    if (heads == null || (wasDamaged && !isDamaged())) {
+      // The heads of a damaged log end before its unreadable messages.
+      heads = channel.getLog().getHeads();
+      holders.clear();
+      unacknowledgedHeads.clear();
+      startMillis = context.getTimeMillis();
+    }
+    wasDamaged = isDamaged();
+    if (hasEnoughHolders()) {
+      return;
+    }
+    channel.getPeers().forEach(this::requestAcknowledgement);
+    int shortage =
+        Publisher.HOLDER_COUNT
+            - holders.size()
+            - channel.countPeers(peer -> peer.isHolder() && !holders.contains(peer.getId()));
+    if (shortage > 0) {
+      context.getOverlay().requestLink(channel.getId());
+      if (context.getTimeMillis() - startMillis >= SEARCH_MILLIS) {
+        placement.recruitNeighbors(shortage, RecruitFrame.Kind.SAVING, true);
+      }
+    }
+  }
+
+  private void requestAcknowledgement(ChannelPeer peer) {
+    List<FeedPosition> required = heads;
+    if (required == null || holders.contains(peer.getId()) || peer.getLink().isLiveLaneFull()) {
+      return;
+    }
+    context.getOverlay().retainLink(peer.getLink().getNeighbor());
+    if (required.isEmpty()) {
+      // The log has only statements, and an acknowledgement needs a position.
+      if (peer.isHolder() && hasSameStatements(peer)) {
+        holders.add(peer.getId());
+      }
+      return;
+    }
+    List<FeedPosition> positions =
+        unacknowledgedHeads.computeIfAbsent(peer, unused -> new LinkedHashSet<>(required)).stream()
+            .limit(Acknowledgement.MAX_POSITION_COUNT)
+            .collect(Collectors.toList());
+    peer.sendFrame(
+        new ReplicateRequest(channel.getId(), positions, true, false, listRequiredStatements()));
+  }
+
+  /** Returns the fingerprints of the rosters and keys and, with messages, of the policy. */
+  private List<Long> listRequiredStatements() {
+    boolean hasMessages = channel.getLog().getMessageCount() > 0;
+    List<Long> fingerprints = new ArrayList<>();
+    for (Statement statement : statements.getItems(0, -1)) {
+      if (fingerprints.size() < ReplicateRequest.MAX_STATEMENT_COUNT
+          && (statement.isPrivate()
+              || (hasMessages && RetentionPolicy.fromStatement(statement) != null))) {
+        fingerprints.add(statement.computeFingerprint());
+      }
+    }
+    return fingerprints;
+  }
+
+  /** The link authenticates {@code peer}, so its own acknowledgement needs no signature check. */
+  void onAcknowledgement(ChannelPeer peer, Acknowledgement acknowledgement) {
+    Set<FeedPosition> remaining = unacknowledgedHeads.get(peer);
+    if (remaining != null && acknowledgement.holder().getMemberId().equals(peer.getId())) {
+      acknowledgement.positions().forEach(remaining::remove);
+      if (remaining.isEmpty()) {
+        unacknowledgedHeads.remove(peer);
+        holders.add(peer.getId());
+      }
+    }
+  }
+}
