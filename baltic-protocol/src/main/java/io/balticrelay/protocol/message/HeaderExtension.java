@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The fields of {@link MessageHeader#extension} that this release knows. */
@@ -126,6 +127,22 @@ public final class HeaderExtension {
     return addTimestamps(inherited, header, fields);
   }
 
+  /** Returns the inherited dependencies that were saved when the message was signed. */
+  public static List<Dependency> getSavedInheritedDependencies(@Nullable MessageHeader header) {
+    long mask =
+        header == null || header.extension().isEmpty()
+            ? 0
+            : parseFields(header).getSavedInheritedMask();
+    List<Dependency> inherited = mask == 0 ? List.of() : getInheritedDependencies(header);
+    List<Dependency> saved = new ArrayList<>();
+    for (int index = 0; index < Math.min(Long.SIZE, inherited.size()); index++) {
+      if ((mask >>> index & 1) != 0) {
+        saved.add(inherited.get(index));
+      }
+    }
+    return saved;
+  }
+
   /** Returns whether the direct and inherited dependencies cover all of the author's channels. */
   public static boolean isFrontierComplete(@Nullable MessageHeader header) {
     return header != null
@@ -142,6 +159,21 @@ public final class HeaderExtension {
       List<Dependency> dependencies,
       List<Dependency> inherited,
       boolean isComplete) {
+    List<Dependency> saved = getSavedInheritedDependencies(header);
+    return setFrontier(header, dependencies, inherited, saved::contains, isComplete);
+  }
+
+  /** Also marks the {@code inherited} dependencies that {@code isSaved} accepts. */
+  public static MessageHeader setFrontier(
+      MessageHeader header,
+      List<Dependency> dependencies,
+      List<Dependency> inherited,
+      Predicate<Dependency> isSaved,
+      boolean isComplete) {
+    long savedMask = 0;
+    for (int index = 0; index < Math.min(Long.SIZE, inherited.size()); index++) {
+      savedMask |= isSaved.test(inherited.get(index)) ? 1L << index : 0;
+    }
     ReplicationSchema.HeaderExtension.Builder fields =
         parseFields(header).toBuilder()
             .clearTimedTags()
@@ -149,6 +181,7 @@ public final class HeaderExtension {
             .clearInheritedChannels()
             .clearInheritedSequences()
             .clearInheritedTags()
+            .setSavedInheritedMask(savedMask)
             .setIsFrontierComplete(isComplete);
     List<Dependency> timed = new ArrayList<>(dependencies);
     timed.removeIf(dependency -> dependency.timestampMillis() == 0);

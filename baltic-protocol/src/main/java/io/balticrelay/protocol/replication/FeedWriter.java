@@ -449,7 +449,9 @@ final class FeedWriter {
           sequenceAlarm.scheduleWithin(COALESCING_MILLIS);
           return;
         }
-        Post following = chain.appendDraft(followHeads(completed, newPosts, omittedHeads, heads));
+        Post following =
+            chain.appendDraft(
+                followHeads(completed, newPosts, omittedHeads, heads), publisher::isSaved);
         headerBytes += following.getHeaderBytes() - completed.getHeaderBytes();
         newPosts.add(following);
       } else {

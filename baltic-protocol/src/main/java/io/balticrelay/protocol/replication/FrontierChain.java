@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +23,10 @@ final class FrontierChain {
 
   private final ChannelId channel;
   private final Set<Dependency> frontier = new LinkedHashSet<>();
+
+  /** The tags of the dependencies that are known to be saved. */
+  private final Set<Integer> savedTags = new HashSet<>();
+
   private boolean isComplete;
 
   /** Takes the headers, null if unknown, of the messages that the next post directly follows. */
@@ -35,6 +40,13 @@ final class FrontierChain {
     isComplete &= HeaderExtension.isFrontierComplete(header);
     addDependencies(HeaderExtension.getInheritedDependencies(header));
     addDependencies(DraftHeaders.getDependencies(header));
+    addSavedTags(header);
+  }
+
+  private void addSavedTags(@Nullable MessageHeader header) {
+    HeaderExtension.getSavedInheritedDependencies(header)
+        .forEach(saved -> savedTags.add(saved.tag()));
+    HeaderExtension.getSavedDependencies(header).forEach(saved -> savedTags.add(saved.tag()));
   }
 
   private void addDependencies(List<Dependency> dependencies) {
@@ -45,8 +57,12 @@ final class FrontierChain {
     }
   }
 
-  /** Returns {@code draft}, the next post, with the dependencies that it inherits. */
-  Post appendDraft(Post draft) {
+  /**
+   * Returns {@code draft}, the next post, with the dependencies that it inherits.
+   *
+   * @param isSaved decides on a dependency that no earlier header marks as saved
+   */
+  Post appendDraft(Post draft, Predicate<Dependency> isSaved) {
     MessageHeader header = draft.header();
     if (header == null) {
       return draft;
@@ -62,8 +78,16 @@ final class FrontierChain {
     }
     isComplete |= HeaderExtension.isFrontierComplete(header);
     List<Dependency> dependencies = HeaderExtension.getDependencies(header);
+    addSavedTags(header);
     MessageHeader extended =
-        HeaderExtension.setFrontier(header, dependencies, new ArrayList<>(frontier), isComplete);
+        HeaderExtension.setFrontier(
+            header,
+            dependencies,
+            new ArrayList<>(frontier),
+            dependency ->
+                savedTags.contains(dependency.tag())
+                    || (isSaved.test(dependency) && savedTags.add(dependency.tag())),
+            isComplete);
     addDependencies(dependencies);
     return draft.withHeader(extended);
   }

@@ -410,6 +410,20 @@ public final class Publisher {
             header.extension()));
   }
 
+  /** Returns whether the own post that {@code aliased} names is known to be saved. */
+  boolean isSaved(Dependency aliased) {
+    FeedWriter writer = findWriter(aliased.channel());
+    FeedPosition position =
+        writer == null || aliased.sequence() > writer.getSavedLength()
+            ? null
+            : writer.findPosition(aliased);
+    return position != null
+        && selectHolders(
+                    Objects.requireNonNull(writer).getSaves().getCoverage().findHolders(position))
+                .size()
+            == HOLDER_COUNT;
+  }
+
   private @Nullable FeedWriter findWriter(ChannelId alias) {
     for (FeedWriter writer : writers.values()) {
       if (context.getPrivacyPolicy().getAlias(writer.getChannel().getId()).equals(alias)) {

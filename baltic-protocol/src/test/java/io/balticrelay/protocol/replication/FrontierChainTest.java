@@ -1,0 +1,50 @@
+package io.balticrelay.protocol.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.message.Dependency;
+import io.balticrelay.protocol.message.HeaderExtension;
+import io.balticrelay.protocol.message.MessageHeader;
+import io.balticrelay.protocol.message.Post;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class FrontierChainTest {
+  private static final ChannelId CHAT = ChannelId.fromName("chat");
+  private static final Dependency SAVED = new Dependency(ChannelId.fromName("jobs"), 3, 30);
+  private static final Dependency UNSAVED = new Dependency(ChannelId.fromName("plans"), 4, 40);
+
+  @Test
+  void marksInheritedDependenciesOnceTheyAreSaved() {
+    MessageHeader first = createHeader(List.of(UNSAVED, SAVED), List.of(UNSAVED));
+
+    MessageHeader second = appendAfter(first, false);
+    MessageHeader third = appendAfter(second, true);
+    MessageHeader fourth = appendAfter(third, false);
+
+    assertThat(HeaderExtension.getInheritedDependencies(second)).containsExactly(UNSAVED, SAVED);
+    assertThat(HeaderExtension.getSavedInheritedDependencies(second)).containsExactly(SAVED);
+    assertThat(HeaderExtension.getSavedInheritedDependencies(fourth))
+        .containsExactly(UNSAVED, SAVED);
+  }
+
+  private static MessageHeader appendAfter(MessageHeader predecessor, boolean isSavedNow) {
+    Post draft = new Post(1, createHeader(List.of(), List.of()), ByteBuffer.allocate(0));
+    return new FrontierChain(CHAT, List.of(predecessor))
+        .appendDraft(draft, dependency -> isSavedNow)
+        .header();
+  }
+
+  private static MessageHeader createHeader(
+      List<Dependency> dependencies, List<Dependency> unsaved) {
+    return new MessageHeader(
+        1,
+        1,
+        dependencies,
+        0,
+        HeaderExtension.encodeSaveState(unsaved, dependencies.size(), Map.of()));
+  }
+}
