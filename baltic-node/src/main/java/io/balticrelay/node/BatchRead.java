@@ -2,11 +2,13 @@ package io.balticrelay.node;
 
 import java.lang.ref.WeakReference;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,8 +19,10 @@ final class BatchRead extends ApplicationFuture<List<Message>> {
   private volatile boolean isAbandoned;
   private volatile boolean isTaken;
 
-  /** The direct dependents, whose callbacks take the batch unless they are abandoned. */
-  private final List<Stage<?>> stages = new CopyOnWriteArrayList<>();
+  /**
+   * The direct and indirect dependents, whose callbacks take the batch unless they are abandoned.
+   */
+  private final Queue<Stage<?>> stages = new ConcurrentLinkedQueue<>();
 
   private final EventLoopScheduler scheduler;
   private volatile @Nullable Thread completingThread;
@@ -68,7 +72,7 @@ final class BatchRead extends ApplicationFuture<List<Message>> {
     OfferedMessages messages = offeredMessages;
     return isTaken
         || (messages != null && messages.isAccessed())
-        || stages.stream().anyMatch(stage -> !stage.isAbandoned);
+        || stages.stream().anyMatch(stage -> !stage.isChainAbandoned.get());
   }
 
   /** Returns whether a wait has timed out, and no thread, callback or future is waiting now. */
@@ -120,14 +124,19 @@ final class BatchRead extends ApplicationFuture<List<Message>> {
   @Override
   public <U> CompletableFuture<U> newIncompleteFuture() {
     removeEndedStages();
-    Stage<U> stage = new Stage<>(scheduler, this);
+    Stage<U> stage = new Stage<>(scheduler, new WeakReference<>(this), new AtomicBoolean());
     stages.add(stage);
     return stage;
   }
 
   /** A stage that is complete before this read never gets its batch. */
   private void removeEndedStages() {
-    stages.removeIf(stage -> stage.isAbandoned || (stage.isDone() && !isDone()));
+    for (Stage<?> stage : stages) {
+      if (stage.isDone() && !isDone()) {
+        stage.isChainAbandoned.set(true);
+      }
+    }
+    stages.removeIf(stage -> stage.isChainAbandoned.get());
   }
 
   private List<Message> takeBatch(List<Message> messages) {
@@ -137,27 +146,47 @@ final class BatchRead extends ApplicationFuture<List<Message>> {
 
   /** Records a timeout or cancellation, after which its callback or its result may be skipped. */
   private static final class Stage<T> extends GuardedFuture<T> {
-    volatile boolean isAbandoned;
+    /** Shared by a direct dependent of the read and all stages that depend on it. */
+    final AtomicBoolean isChainAbandoned;
 
-    Stage(EventLoopScheduler scheduler, BatchRead read) {
-      super(scheduler, new WeakReference<>(read));
+    private final EventLoopScheduler scheduler;
+    private final WeakReference<BatchRead> read;
+
+    Stage(
+        EventLoopScheduler scheduler,
+        WeakReference<BatchRead> read,
+        AtomicBoolean isChainAbandoned) {
+      super(scheduler, read);
+      this.scheduler = scheduler;
+      this.read = read;
+      this.isChainAbandoned = isChainAbandoned;
+    }
+
+    @Override
+    public <U> CompletableFuture<U> newIncompleteFuture() {
+      Stage<U> stage = new Stage<>(scheduler, read, isChainAbandoned);
+      BatchRead pendingRead = read.get();
+      if (pendingRead != null && !pendingRead.isDone()) {
+        pendingRead.stages.add(stage);
+      }
+      return stage;
     }
 
     @Override
     public boolean complete(T value) {
-      isAbandoned = true;
+      isChainAbandoned.set(true);
       return super.complete(value);
     }
 
     @Override
     public boolean completeExceptionally(Throwable failure) {
-      isAbandoned = true;
+      isChainAbandoned.set(true);
       return super.completeExceptionally(failure);
     }
 
     @Override
     public boolean cancel(boolean mayInterruptIfRunning) {
-      isAbandoned = true;
+      isChainAbandoned.set(true);
       return super.cancel(mayInterruptIfRunning);
     }
 
@@ -167,7 +196,7 @@ final class BatchRead extends ApplicationFuture<List<Message>> {
       try {
         return super.get(timeout, unit);
       } catch (InterruptedException | TimeoutException e) {
-        isAbandoned = true;
+        isChainAbandoned.set(true);
         throw e;
       }
     }

@@ -15,9 +15,10 @@ class GuardedFuture<T> extends CompletableFuture<T> {
    * The future that this stage depends on, or null if the node itself completes this one. The node
    * holds it while it is pending. After that a stage must not retain its result.
    */
-  private final @Nullable WeakReference<GuardedFuture<?>> root;
+  private final @Nullable WeakReference<? extends GuardedFuture<?>> root;
 
-  GuardedFuture(EventLoopScheduler scheduler, @Nullable WeakReference<GuardedFuture<?>> root) {
+  GuardedFuture(
+      EventLoopScheduler scheduler, @Nullable WeakReference<? extends GuardedFuture<?>> root) {
     this.scheduler = scheduler;
     this.root = root;
   }

@@ -133,6 +133,40 @@ class ReadAfterTimeoutTest {
     assertThat(readTexts()).containsExactly("second");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"either", "failure", "default", "cancel", "get"})
+  void aLaterStageThatEndsBeforeItsReadConsumesNoMessage(String ending) {
+    CompletableFuture<List<Message>> timer = new CompletableFuture<>();
+    CompletableFuture<List<Message>> stage =
+        firstRead.whenComplete((messages, failure) -> {}).exceptionally(failure -> List.of());
+    switch (ending) {
+      case "either" -> assertThat(stage.applyToEither(timer, List::size)).isNotDone();
+      case "failure" -> stage.thenApply(List::size).completeExceptionally(new TimeoutException());
+      case "default" -> stage.thenApply(List::size).complete(0);
+      case "cancel" -> stage.thenApply(List::size).cancel(false);
+      default -> assertTimesOut(stage);
+    }
+    timer.complete(List.of());
+    saveText("first");
+    waitUntil(stage::isDone);
+    saveText("second");
+
+    assertThat(readTexts()).containsExactly("first");
+    assertThat(readTexts()).containsExactly("second");
+  }
+
+  @Test
+  void aChainWithoutATimeoutTakesItsBatchBeforeTheListIsAccessed() {
+    CompletableFuture<List<Message>> stage =
+        firstRead.whenComplete((messages, failure) -> {}).exceptionally(failure -> List.of());
+    saveText("first");
+    List<Message> firstBatch = awaitResult(stage);
+    saveText("second");
+
+    assertThat(readTexts()).containsExactly("second");
+    assertThat(decodePayloads(firstBatch)).containsExactly("first");
+  }
+
   @Test
   void aBatchThatIsAccessedThroughAnyOfAfterATimeoutIsNotRepeated() {
     assertTimesOut(firstRead);
