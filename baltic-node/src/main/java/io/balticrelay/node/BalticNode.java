@@ -481,6 +481,23 @@ public final class BalticNode implements AutoCloseable {
         syncAfter(runIfFollowed(channel, () -> messaging.applyRetention(id, statement))));
   }
 
+  /**
+   * Returns whether another carrier of a followed channel confirms, within 10 s, that it has the
+   * retention policy that this device has.
+   */
+  public CompletableFuture<Boolean> confirmRetention(String channel) {
+    String name = resolveName(channel);
+    ChannelId id = resolveId(channel);
+    return futures.publishCall(
+        engine.calls.submitCall(
+            engine.createLogGate(name),
+            promise -> {
+              engine.followedChannels.checkFollowed(name);
+              SpreadConfirmations.confirmStatements(
+                  messaging, id, engine.scheduler, promise::setResult);
+            }));
+  }
+
   private CompletableFuture<Void> syncAfter(CompletableFuture<Void> change) {
     return change.thenCompose(
         applied ->
@@ -562,6 +579,15 @@ public final class BalticNode implements AutoCloseable {
             .calls
             .runCall(() -> membership.applyRevocation(revocation))
             .thenCompose(applied -> engine.revocations.syncFile()));
+  }
+
+  /** Returns whether a neighbor confirms, within 10 s, that it has this device's revocations. */
+  public CompletableFuture<Boolean> confirmRevocations() {
+    return futures.publishCall(
+        engine.calls.submitCall(
+            promise ->
+                SpreadConfirmations.confirmRevocations(
+                    membership, engine.scheduler, promise::setResult)));
   }
 
   /**

@@ -221,12 +221,9 @@ public final class DeviceCommand {
       }
       return;
     }
-    List<String> peers = client.getStatus().path("links").findValuesAsText("peer");
     client.postText("/v1/revocations", revocation);
     markRevoked(authority, member);
-    if (peers.stream().allMatch(member.toString()::equals)) {
-      throw submission.createIsolationFailure("revocation");
-    }
+    submission.requireConfirmation(client, "/v1/revocations", "revocation");
     json.printResult("revoked member " + member, fields);
   }
 

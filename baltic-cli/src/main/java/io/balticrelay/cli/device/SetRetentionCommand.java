@@ -1,6 +1,5 @@
 package io.balticrelay.cli.device;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import io.balticrelay.cli.http.Json;
 import io.balticrelay.node.ChannelNames;
 import io.balticrelay.node.RetentionPolicies;
@@ -65,10 +64,7 @@ final class SetRetentionCommand implements Callable<Integer> {
     String policy = RetentionPolicies.signPolicy(authority, name, dayCount, version);
     if (client != null) {
       client.postText(path + "/retention", policy);
-      JsonNode progress = client.getStatus().path("channels").path(name);
-      if (progress.path("eagerPeers").isEmpty() && progress.path("lazyPeers").isEmpty()) {
-        throw submission.createIsolationFailure("policy");
-      }
+      submission.requireConfirmation(client, path + "/retention", "policy");
     } else {
       System.err.println(
           "not in effect until a follower receives it: use --data or POST " + path + "/retention");

@@ -20,14 +20,16 @@ final class StatementSubmission {
     return directory == null ? null : ApiClient.forDataDirectory(directory);
   }
 
-  /** Returns the failure of a statement that the node has stored and can pass to no member. */
-  IOException createIsolationFailure(String description) {
-    return new IOException(
-        "the "
-            + description
-            + " is not yet in effect: the node on "
-            + directory
-            + " has stored it, but has no link over which to spread it."
-            + " Connect that node, or repeat the command through another");
+  /** Fails unless another member has received the statement that was posted to {@code path}. */
+  void requireConfirmation(ApiClient client, String path, String description) throws IOException {
+    if (!client.sendRequest("GET", path + "/confirmation").path("confirmed").asBoolean()) {
+      throw new IOException(
+          "the "
+              + description
+              + " is not yet in effect: the node on "
+              + directory
+              + " has stored it, but no other member has confirmed it."
+              + " Connect that node, or repeat the command through another");
+    }
   }
 }

@@ -84,6 +84,14 @@ final class NodeRoutes {
         (exchange, path) ->
             exchange.sendEmptyWhenComplete(
                 node.applyRevocation(Revocations.parse(exchange.getBodyText()))));
+    router.addRoute(
+        "GET",
+        "/v1/revocations/confirmation",
+        (exchange, path) -> sendConfirmation(exchange, node.confirmRevocations()));
+  }
+
+  static void sendConfirmation(Exchange exchange, CompletableFuture<Boolean> isConfirmed) {
+    exchange.sendJsonWhenComplete(isConfirmed.thenApply(value -> Map.of("confirmed", value)));
   }
 
   private void followChannel(Exchange exchange, List<String> pathParameters) {

@@ -20,6 +20,11 @@ final class RetentionRoutes {
         (exchange, path) ->
             exchange.sendEmptyWhenComplete(
                 node.applyRetention(path.get(0), exchange.getBodyText())));
+    router.addRoute(
+        "GET",
+        "/v1/channels/{channel}/retention/confirmation",
+        (exchange, path) ->
+            NodeRoutes.sendConfirmation(exchange, node.confirmRetention(path.get(0))));
   }
 
   private static Map<String, Object> describeFloor(HistoryFloor floor) {

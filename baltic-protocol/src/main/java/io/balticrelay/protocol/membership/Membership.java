@@ -75,6 +75,9 @@ public interface Membership {
    */
   void applyRevocation(Revocation revocation);
 
+  /** Returns whether a neighbor has reported the same revocations as this device has. */
+  boolean hasPeerWithEqualRevocations();
+
   /** Returns whether {@code member}, which may be this device, is known to be revoked. */
   boolean isRevoked(MemberId member);
 

@@ -443,6 +443,12 @@ public final class MembershipService implements Membership, Overlay {
   }
 
   @Override
+  public boolean hasPeerWithEqualRevocations() {
+    return activeView.getLinks().stream()
+        .anyMatch(link -> link.getDescriptor().revocations().equals(access.getRevocationSummary()));
+  }
+
+  @Override
   public @Nullable MemberId getDuplicateIdentityReporter() {
     return duplicateDetector.getReporter();
   }

@@ -124,6 +124,12 @@ public interface Messaging {
   void applyRetention(ChannelId channel, Statement policy);
 
   /**
+   * Runs {@code onConfirmed} for each present peer of a followed channel, once that peer has
+   * received the statements that this device has now. Returns false if there is no peer.
+   */
+  boolean confirmStatements(ChannelId channel, Runnable onConfirmed);
+
+  /**
    * Reports that a reader waits for {@code dependency}. If peers have pruned that message, its feed
    * gets a floor. Repeated calls are cheap.
    */

@@ -3,6 +3,7 @@ package io.balticrelay.protocol.messaging;
 import io.balticrelay.protocol.broadcast.EagerPeerPolicy;
 import io.balticrelay.protocol.channel.Channel;
 import io.balticrelay.protocol.channel.ChannelFrame;
+import io.balticrelay.protocol.channel.ChannelPeer;
 import io.balticrelay.protocol.channel.FetchPriority;
 import io.balticrelay.protocol.channel.LeaveFrame;
 import io.balticrelay.protocol.channel.Link;
@@ -274,6 +275,14 @@ public final class MessagingService implements Messaging, Neighbor.Listener, Cha
   @Override
   public List<ChannelId> listUnconfirmedLogs() {
     return table.listUnconfirmedLogs();
+  }
+
+  @Override
+  public boolean confirmStatements(ChannelId channel, Runnable onConfirmed) {
+    List<ChannelPeer> peers = List.copyOf(getFollowedSession(channel).getChannel().getPeers());
+    // The first comparison sends the statements. The reply to the second follows their receipt.
+    peers.forEach(peer -> peer.compareStatements(() -> peer.compareStatements(onConfirmed)));
+    return !peers.isEmpty();
   }
 
   @Override
