@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The present administrator's statements decide first, and then the appointment. Its copy of the
  * roster may be stale, and an earlier administrator's key may be stolen, so earlier statements
- * count only to reduce access: a listed device stays listed, and only an addition ends a removal.
+ * count only to reduce access: a listed device stays listed, and only an addition ends a removal. A
+ * revoked administrator's additions count only with {@link Attestations}.
  */
 final class ChannelRoster {
   /** The key is the member's id. The body is the result of {@link #encodeChange}. */
@@ -58,6 +59,7 @@ final class ChannelRoster {
   private final long term;
   private final long version;
   private final long highestSignedVersion;
+  private final boolean hasUncopiedRemoval;
 
   /**
    * An addition or a removal.
@@ -88,7 +90,8 @@ final class ChannelRoster {
     }
   }
 
-  ChannelRoster(MemberId creator, StatementSet source, Predicate<MemberId> isRevoked) {
+  ChannelRoster(
+      MemberId self, MemberId creator, StatementSet source, Predicate<MemberId> isRevoked) {
     List<Statement> appointments = source.getStatements(APPOINTMENT_KIND);
     appointments.removeIf(statement -> statement.signer() != null);
     appointments.sort(
@@ -139,12 +142,15 @@ final class ChannelRoster {
       }
     }
     highestVersions.keySet().removeAll(entries.keySet());
-    for (Map.Entry<MemberId, Entry> earlier : earlierEntries.entrySet()) {
-      entries.putIfAbsent(
-          earlier.getKey(),
-          inheritEntry(
-              earlier.getValue(), copiedMembers.contains(earlier.getKey()), copiedVersion));
-    }
+    Set<MemberId> changedMembers = Set.copyOf(entries.keySet());
+    earlierEntries.keySet().removeAll(changedMembers);
+    List<Statement> attestations = source.getStatements(Attestations.KIND);
+    attestations.removeIf(
+        statement -> {
+          MemberId signer = statement.getSignerId();
+          return signer == null || isRevoked.test(signer);
+        });
+    hasUncopiedRemoval = inheritEntries(earlierEntries, copiedMembers, copiedVersion, attestations);
     applyEpochExclusions(source, highestVersions, copiedVersion);
     entries.put(administrator, new Entry(term, term, true));
     version = latestVersion;
@@ -152,6 +158,9 @@ final class ChannelRoster {
     entries.replaceAll(
         (member, entry) ->
             isRevoked.test(member) ? new Entry(term, KeyEpoch.Scope.REVOKED, false) : entry);
+    if (isRevoked.test(administrator)) {
+      omitUnattestedMembers(self, changedMembers, attestations);
+    }
     for (Statement publicKey : source.getStatements(PUBLIC_KEY_KIND)) {
       MemberId signer = publicKey.getSignerId();
       if (signer != null && isMember(signer) && publicKey.key() == 0) {
@@ -229,20 +238,60 @@ final class ChannelRoster {
         suffix.hasRemaining() ? suffix.getLong() : 0);
   }
 
-  /** Limits the version of a removal to the term, so that each later addition exceeds it. */
-  private Entry inheritEntry(Entry earlier, boolean isCopied, long copiedVersion) {
-    if (!earlier.isMember) {
-      return new Entry(term, Math.min(term, earlier.version), false);
-    } else if (earlier.readmissionVersion > copiedVersion) {
-      // The copy lacks this addition, so the removal that it has replaced stays in force.
-      return new Entry(term, Math.min(term, earlier.readmissionVersion - 1), false);
+  /** Returns whether an earlier administrator has removed one of {@code copiedMembers}. */
+  private boolean inheritEntries(
+      Map<MemberId, Entry> earlierEntries,
+      Set<MemberId> copiedMembers,
+      long copiedVersion,
+      List<Statement> attestations) {
+    boolean hasRemoval = false;
+    for (Map.Entry<MemberId, Entry> earlier : earlierEntries.entrySet()) {
+      MemberId member = earlier.getKey();
+      Entry entry = earlier.getValue();
+      if (!entry.isMember) {
+        // The limit on the version lets each later addition exceed it.
+        entry = new Entry(term, Math.min(term, entry.version), false);
+        hasRemoval |= copiedMembers.contains(member);
+      } else if (!copiedMembers.contains(member)
+          || (entry.readmissionVersion > copiedVersion
+              && new Attestations(
+                      attestations,
+                      entry.signerTerm,
+                      signer -> !signer.equals(member) && copiedMembers.contains(signer))
+                  .isRefuted(member, entry.readmissionVersion))) {
+        entry = new Entry(term, OMITTED_VERSION, false);
+      }
+      entries.put(member, entry);
     }
-    return isCopied ? earlier : new Entry(term, OMITTED_VERSION, false);
+    return hasRemoval;
+  }
+
+  /** Voids the additions that the administrator may have signed after its revocation. */
+  private void omitUnattestedMembers(
+      MemberId self, Set<MemberId> changedMembers, List<Statement> attestations) {
+    Set<MemberId> inheritedMembers = new HashSet<>();
+    Map<MemberId, Long> minVersions = new HashMap<>();
+    for (MemberId member : getMembers()) {
+      if (changedMembers.contains(member)) {
+        minVersions.put(member, Objects.requireNonNull(entries.get(member)).readmissionVersion);
+      } else {
+        inheritedMembers.add(member);
+      }
+    }
+    Set<MemberId> attestedMembers =
+        new Attestations(attestations, term, this::isListed)
+            .findAttestedMembers(self, inheritedMembers, minVersions);
+    for (MemberId member : minVersions.keySet()) {
+      if (attestedMembers != null && !attestedMembers.contains(member)) {
+        entries.put(member, new Entry(term, OMITTED_VERSION, false));
+      }
+    }
   }
 
   /**
-   * Keeps an earlier administrator's removal in force once an epoch excludes the device, even if an
-   * addition that the appointment's copy lacks has replaced or outranked that removal.
+   * Keeps an earlier administrator's removal in force once an epoch of a later term excludes the
+   * device, even if an addition that the appointment's copy lacks has replaced or outranked that
+   * removal. The epoch's creator had the appointment before it had that addition.
    *
    * @param highestVersions for each device that the present term has not changed, the highest
    *     version of its changes. An exclusion above it is ignored, since any member can declare one.
@@ -270,6 +319,7 @@ final class ChannelRoster {
           (member, addition) -> {
             Long removalVersion = epoch.scope().exclusions().get(member);
             if (removalVersion != null
+                && epoch.scope().term() > addition.signerTerm
                 && removalVersion > addition.version
                 && removalVersion <= Objects.requireNonNull(highestVersions.get(member))
                 && !addition.isLaterThan(epoch.scope().term(), removalVersion)) {
@@ -295,6 +345,26 @@ final class ChannelRoster {
       body.putLong(roster.version());
     }
     return ByteString.copyFrom(body.array());
+  }
+
+  /**
+   * Returns whether the appointment lists a device that an earlier administrator has removed. Only
+   * an epoch of this term keeps that administrator from replacing the removal by an addition.
+   */
+  boolean hasUncopiedRemoval() {
+    return hasUncopiedRemoval;
+  }
+
+  /** Returns the version of each member's addition. */
+  SortedMap<MemberId, Long> getMemberVersions() {
+    SortedMap<MemberId, Long> versions = new TreeMap<>();
+    entries.forEach(
+        (member, entry) -> {
+          if (entry.isMember) {
+            versions.put(member, entry.version);
+          }
+        });
+    return versions;
   }
 
   /** Returns the version of the latest appointment, or 0. */

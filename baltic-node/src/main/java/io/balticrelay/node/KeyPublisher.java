@@ -42,9 +42,30 @@ final class KeyPublisher {
   }
 
   void publishPublicKey() {
-    if (statements.getStatements(ChannelRoster.PUBLIC_KEY_KIND).stream().noneMatch(this::isOwn)) {
+    if (!hasPublicKey()) {
       addStatement(ChannelRoster.PUBLIC_KEY_KIND, 0, 0, wrapper.getPublicKey());
     }
+  }
+
+  boolean hasPublicKey() {
+    return statements.getStatements(ChannelRoster.PUBLIC_KEY_KIND).stream().anyMatch(this::isOwn);
+  }
+
+  boolean hasAttestation(long term) {
+    return statements.getStatements(Attestations.KIND).stream()
+        .anyMatch(statement -> isOwn(statement) && statement.key() == term);
+  }
+
+  /** The version keeps the attestation of a lost store from being replaced by an empty one. */
+  void publishAttestation(long term, Map<MemberId, Long> versionsByMember) {
+    statements.keepStatement(
+        Statement.sign(
+            authenticator,
+            channel,
+            Attestations.KIND,
+            term,
+            versionsByMember.size(),
+            Attestations.encodeBody(versionsByMember)));
   }
 
   /** Takes a {@code body} from {@link ChannelRoster#encodeChange}. */

@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 final class KeyRing {
   private final MemberId self;
   private final ChannelRoster roster;
+  private final Set<MemberId> uncheckedMembers;
   private final Map<ByteString, KeyEpoch> epochs;
   private final Map<ByteString, ByteString> keys;
   private final Map<ByteString, List<ByteString>> parentIds = new HashMap<>();
@@ -55,12 +56,14 @@ final class KeyRing {
   KeyRing(
       MemberId self,
       ChannelRoster roster,
+      Set<MemberId> uncheckedMembers,
       Map<ByteString, KeyEpoch> epochs,
       Map<ByteString, ByteString> keys,
       Map<ByteString, List<ByteString>> linkedParentIds,
       List<Statement> grantStatements) {
     this.self = self;
     this.roster = roster;
+    this.uncheckedMembers = uncheckedMembers;
     this.epochs = epochs;
     this.keys = keys;
     Set<ByteString> restrictedIds = new HashSet<>();
@@ -215,6 +218,7 @@ final class KeyRing {
   boolean needsGrant(KeyEpoch epoch, MemberId member) {
     return roster.isMember(member)
         && !member.equals(self)
+        && !uncheckedMembers.contains(member)
         && !member.equals(epoch.creator())
         && !grants.getOrDefault(epoch.id(), Map.of()).containsKey(member);
   }

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -80,8 +81,8 @@ final class KeyVault {
     return new ArrayList<>(sealedKeys.values());
   }
 
-  /** Returns the present epochs, grants and keys. */
-  KeyRing createKeyRing(ChannelRoster roster) {
+  /** Returns the present epochs, grants and keys. No grant is due to {@code uncheckedMembers}. */
+  KeyRing createKeyRing(ChannelRoster roster, Set<MemberId> uncheckedMembers) {
     Map<ByteString, KeyEpoch> epochs =
         new TreeMap<>(ByteString.unsignedLexicographicalComparator());
     List<Statement> grantStatements = new ArrayList<>();
@@ -122,7 +123,13 @@ final class KeyVault {
       }
     }
     return new KeyRing(
-        self, roster, epochs, new HashMap<>(keys), new HashMap<>(linkedParentIds), grantStatements);
+        self,
+        roster,
+        uncheckedMembers,
+        epochs,
+        new HashMap<>(keys),
+        new HashMap<>(linkedParentIds),
+        grantStatements);
   }
 
   private @Nullable ByteString unwrapKey(Statement statement, KeyGrant grant) {

@@ -53,6 +53,7 @@ final class PrivateChannel {
   private final KeyVault vault;
   private final KeyPublisher publisher;
   private final OwnRosterChanges ownChanges;
+  private final UncheckedAdditions uncheckedAdditions;
   private final PrivateReader reader;
   private final Alarm updateAlarm;
   private final Alarm grantAlarm;
@@ -83,7 +84,14 @@ final class PrivateChannel {
     vault = new KeyVault(self, statements, engine.store.getChannelState(id), crypto, wrapper);
     publisher = new KeyPublisher(id, statements, engine.authenticator, crypto, wrapper);
     ownChanges = new OwnRosterChanges(engine.store.getChannelState(id));
-    keyRing = vault.createKeyRing(readRoster(engine, name, statements));
+    uncheckedAdditions =
+        new UncheckedAdditions(
+            engine.store.getChannelState(id),
+            statements,
+            engine.storeMonitor::recordFailure,
+            this::invalidateState);
+    // A mere carrier may have received statements after a revocation, so it attests nothing.
+    keyRing = createKeyRing(publisher.hasPublicKey() ? readRoster().getMemberVersions() : Map.of());
     reader = new PrivateReader(engine, id, crypto, copy, this::getKeyRing);
     updateAlarm = new Alarm(engine.scheduler, () -> runIfOpen(this::applyChanges));
     grantAlarm = new Alarm(engine.scheduler, () -> runIfOpen(this::grantAllHeads));
@@ -98,9 +106,21 @@ final class PrivateChannel {
     updateAlarm.scheduleWithin(0);
   }
 
-  private static ChannelRoster readRoster(NodeEngine engine, String name, StatementSet statements) {
+  private ChannelRoster readRoster() {
     return new ChannelRoster(
-        PrivateChannelNames.getCreator(name), statements, engine.revocations::isRevoked);
+        self, PrivateChannelNames.getCreator(name), statements, engine.revocations::isRevoked);
+  }
+
+  /** Attests {@code previousVersions} when this device first finds the administrator revoked. */
+  private KeyRing createKeyRing(Map<MemberId, Long> previousVersions) {
+    ChannelRoster roster = readRoster();
+    if (roster.isRevoked(roster.getAdministrator())
+        && !engine.revocations.isRevoked(self)
+        && !publisher.hasAttestation(roster.getTerm())) {
+      publisher.publishAttestation(roster.getTerm(), previousVersions);
+      roster = readRoster();
+    }
+    return vault.createKeyRing(roster, uncheckedAdditions.getMembers());
   }
 
   private KeyRing getKeyRing() {
@@ -158,6 +178,9 @@ final class PrivateChannel {
   private void applyChanges() {
     refreshKeyRing();
     publishChanges();
+    if (keyRing.getRoster().getAdministrator().equals(self)) {
+      recordUncopiedRemovals();
+    }
     if (ownChanges.hasStoredRemovals() && isComparedWithPeer()) {
       ownChanges.deleteStoredRemovals();
     } else if (ownChanges.hasStoredRemovals()) {
@@ -180,6 +203,13 @@ final class PrivateChannel {
     publishChanges();
     if (keyRing.getRoster().isMember(self)) {
       publishGrants(KeyRing::getHeads);
+      recordUncopiedRemovals();
+    }
+  }
+
+  private void recordUncopiedRemovals() {
+    if (keyRing.getRoster().hasUncopiedRemoval() && keyRing.getRoster().isMember(self)) {
+      rotateKeyIfNeeded();
     }
   }
 
@@ -193,7 +223,7 @@ final class PrivateChannel {
 
   private void refreshKeyRing() {
     if (isKeyRingStale) {
-      keyRing = vault.createKeyRing(readRoster(engine, name, statements));
+      keyRing = createKeyRing(keyRing.getRoster().getMemberVersions());
       isKeyRingStale = false;
       reader.onKeyRingChanged();
     }
@@ -298,6 +328,9 @@ final class PrivateChannel {
     }
     long version = roster.computeNextVersion(engine.scheduler.getWallTimeMillis());
     ownChanges.forgetChange(member);
+    if (isMember && !roster.isMember(member)) {
+      uncheckedAdditions.addMember(member);
+    }
     Change change = new Change(roster.getTerm(), isMember ? null : engine.random.nextLong());
     publisher.publishMember(
         member, version, roster.encodeChange(member, version, change.removalId()));
@@ -378,6 +411,7 @@ final class PrivateChannel {
    * removed since it stored the draft encrypts it for the remaining members.
    */
   @Nullable Post encryptDraft(Post draft) {
+    onRosterChecked();
     KeyEpoch epoch = tryTask(this::rotateKeyIfNeeded) ? keyRing.findCurrentEpoch() : null;
     byte[] plaintext = crypto.openDraft(draft);
     if (epoch == null || plaintext == null) {
@@ -395,6 +429,11 @@ final class PrivateChannel {
         epoch.id(),
         keyRing.getKey(epoch),
         new Post(draft.id(), encryptedHeader, ByteBuffer.wrap(plaintext)));
+  }
+
+  /** Reports that the statements have just been compared with the carriers in reach. */
+  void onRosterChecked() {
+    uncheckedAdditions.confirmAllAdditions();
   }
 
   /** Declares a key that excludes everybody who is known to have left, unless there is one. */
@@ -458,7 +497,9 @@ final class PrivateChannel {
     ChannelRoster roster = keyRing.getRoster();
     List<MemberId> others = roster.getMembers();
     others.remove(self);
-    return others.isEmpty() || !Collections.disjoint(others, roster.getPublicKeys().keySet());
+    Set<MemberId> recipients = new HashSet<>(roster.getPublicKeys().keySet());
+    recipients.removeAll(uncheckedAdditions.getMembers());
+    return others.isEmpty() || !Collections.disjoint(others, recipients);
   }
 
   /** Only its statement lets this device derive and grant an own key again. */

@@ -16,6 +16,7 @@ import io.balticrelay.protocol.reconciliation.StatementSet;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** The only member with a key grants it although it can write no statement. */
@@ -81,7 +82,9 @@ final class FullDiskGrantTest extends OfflineChannelFixture {
     KeyWrapper wrapper = new KeyWrapper(crypto.deriveSecret("hpke key"));
     KeyRing keyRing =
         new KeyVault(getId(creator), statements, FULL_STATE, crypto, wrapper)
-            .createKeyRing(new ChannelRoster(getId(creator), statements, member -> false));
+            .createKeyRing(
+                new ChannelRoster(getId(creator), getId(creator), statements, member -> false),
+                Set.of());
     new KeyPublisher(id, statements, creator.authenticator, crypto, wrapper)
         .publishGrants(keyRing, keyRing.getHeads());
     return statements.getItems(0, -1);

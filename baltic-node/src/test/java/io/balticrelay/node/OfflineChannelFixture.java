@@ -141,8 +141,15 @@ abstract class OfflineChannelFixture {
         .toList();
   }
 
+  /** Counts as a roster check of both nodes, which have no peer to complete one. */
   void copyStatements(NodeEngine source, NodeEngine target, Predicate<Statement> filter) {
+    completeRosterCheck(source);
     addStatements(target, readStatements(source).stream().filter(filter).toList());
+    completeRosterCheck(target);
+  }
+
+  private void completeRosterCheck(NodeEngine engine) {
+    awaitResult(engine.calls.runCall(getChannel(engine)::onRosterChecked));
   }
 
   void copyAllStatements(NodeEngine source, NodeEngine target) {

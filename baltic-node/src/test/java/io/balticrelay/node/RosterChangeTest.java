@@ -152,6 +152,138 @@ final class RosterChangeTest extends OfflineChannelFixture {
     assertThat(getMembers(successor).formerMembers()).containsExactly(OTHER_ID);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void appointmentKeepsAListedMemberWhoseRemovalAndReadmissionTheCopyLacks(boolean isKeyRotated)
+      throws IOException {
+    NodeEngine successor = startMember("successor");
+    NodeEngine member = startMember("member");
+    copyAllStatements(creator, successor);
+    setMember(getId(member), false);
+    if (isKeyRotated) {
+      encryptPost(creator);
+    }
+    setMember(getId(member), true);
+    appointAdministrator(successor, successor);
+
+    copyAllStatements(creator, successor);
+
+    assertThat(getMembers(successor).members()).contains(getId(member));
+    waitUntilReadable(successor, member, successor, encryptPost(successor));
+  }
+
+  @Test
+  void anyMemberKeepsAnUncopiedRemovalInForceWhileTheSuccessorIsAbsent() throws IOException {
+    NodeEngine successor = startMember("successor");
+    NodeEngine member = startMember("member");
+    setMember(OTHER_ID, true);
+    copyAllStatements(creator, successor);
+    setMember(OTHER_ID, false);
+    copyAllStatements(creator, member);
+    appointAdministrator(successor, successor);
+    copyAllStatements(successor, member);
+    awaitRequiredStatements(member);
+
+    setMember(OTHER_ID, true);
+    copyAllStatements(creator, member);
+    copyAllStatements(member, successor);
+
+    assertThat(getMembers(successor).formerMembers()).containsExactly(OTHER_ID);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void revokedAdministratorAddsNobody(boolean isFormerMember) throws IOException {
+    NodeEngine member = startMember("member");
+    NodeEngine intruder = isFormerMember ? startMember("intruder") : startFollower("intruder");
+    if (isFormerMember) {
+      setMember(getId(intruder), false);
+    }
+    copyAllStatements(creator, member);
+    revokeCreator(member);
+    setMember(getId(intruder), true);
+    copyAllStatements(creator, intruder);
+    revokeCreator(intruder);
+
+    copyAllStatements(intruder, member);
+    Post secret = encryptPost(member);
+    awaitRequiredStatements(member);
+    copyAllStatements(member, intruder);
+
+    assertThat(getMembers(member).members()).containsExactly(getId(member));
+    assertThat(isReadable(intruder, member, secret)).isFalse();
+  }
+
+  @Test
+  void additionThatAnotherMemberHadBeforeTheRevocationCounts() throws IOException {
+    NodeEngine stale = startMember("stale");
+    NodeEngine current = startMember("current");
+    copyAllStatements(creator, stale);
+    NodeEngine added = startMember("added");
+    copyAllStatements(creator, current);
+    List.of(stale, current, added).forEach(this::revokeCreator);
+    copyAllStatements(creator, stale);
+    Post post = encryptPost(stale);
+
+    copyAllStatements(current, stale);
+
+    assertThat(getMembers(stale).members()).contains(getId(added));
+    waitUntilReadable(stale, added, stale, post);
+  }
+
+  @Test
+  void memberThatFollowsAfterTheRevocationTakesTheAttestedRoster() throws IOException {
+    NodeEngine member = startMember("member");
+    NodeEngine late = startEngine("late");
+    setMember(getId(late), true);
+    copyAllStatements(creator, member);
+    revokeCreator(member);
+    revokeCreator(late);
+    NodeEngine intruder = startMember("intruder");
+    copyAllStatements(creator, intruder);
+    revokeCreator(intruder);
+    awaitResult(new BalticNode(late).followChannel(channel));
+
+    copyAllStatements(intruder, late);
+    getMembers(late);
+    copyAllStatements(member, late);
+    copyAllStatements(late, member);
+
+    for (NodeEngine engine : List.of(member, late)) {
+      assertThat(getMembers(engine).members())
+          .containsExactlyInAnyOrder(getId(member), getId(late));
+    }
+  }
+
+  @Test
+  void staleAppointmentRevivesNoReadmissionByARevokedAdministrator() throws IOException {
+    NodeEngine successor = startMember("successor");
+    NodeEngine member = startMember("member");
+    setMember(OTHER_ID, true);
+    copyAllStatements(creator, successor);
+    setMember(OTHER_ID, false);
+    copyAllStatements(creator, member);
+    revokeCreator(member);
+    setMember(OTHER_ID, true);
+    copyAllStatements(creator, member);
+    appointAdministrator(successor, successor);
+
+    copyAllStatements(member, successor);
+
+    assertThat(getMembers(successor).formerMembers()).containsExactly(OTHER_ID);
+  }
+
+  private NodeEngine startFollower(String name) throws IOException {
+    NodeEngine engine = startEngine(name);
+    awaitResult(new BalticNode(engine).followChannel(channel));
+    return engine;
+  }
+
+  private void revokeCreator(NodeEngine target) {
+    awaitResult(
+        new BalticNode(target).applyRevocation(Authority.fromSeed(1).revokeDevice(getId(creator))));
+  }
+
   @Test
   void forgedAdditionEndsNoRemovalThatAnEpochHasApplied() throws IOException {
     NodeEngine successor = startMember("successor");

@@ -44,6 +44,7 @@ public final class AntiEntropy implements ListingQueue.Host {
   private final Listener listener;
   private final VersionVector vector;
   private final StatementSet statements;
+  private final RosterCheckQueue checkQueue;
   private final ListingQueue listings;
   private final Map<ChannelPeer, PeerState> peers = new LinkedHashMap<>();
   private final Alarm sendTimer;
@@ -84,6 +85,8 @@ public final class AntiEntropy implements ListingQueue.Host {
     listings = new ListingQueue(channel, this);
     sendTimer = context.createAlarm(() -> peers.values().forEach(PeerState::sendSteps));
     statementTimer = context.createAlarm(this::publishStatements);
+    checkQueue = new RosterCheckQueue(channel, () -> {});
+    statements.setCheckQueue(checkQueue);
     statements.addListener(statement -> statementTimer.scheduleWithin(0));
     Arrays.fill(recentVectorHashes, channel.getLog().getVectorHash());
   }
@@ -203,6 +206,7 @@ public final class AntiEntropy implements ListingQueue.Host {
   public void runMaintenance() {
     // An outage must end the period even if no post is waiting meanwhile.
     context.getOnlinePeriod().updateState();
+    checkQueue.advanceCheck();
     for (PeerState state : peers.values()) {
       state.checkHashes();
       state.heads.startComparisonIfDue();

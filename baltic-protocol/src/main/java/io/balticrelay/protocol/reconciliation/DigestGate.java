@@ -3,11 +3,6 @@ package io.balticrelay.protocol.reconciliation;
 import io.balticrelay.protocol.channel.Channel;
 import io.balticrelay.protocol.channel.NodeContext;
 import io.balticrelay.protocol.channel.OnlinePeriod;
-import io.balticrelay.protocol.context.Alarm;
-import java.util.ArrayList;
-import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.Set;
 
 /**
  * Keeps a private channel's digest from members whose removal this device has missed. The digest
@@ -17,14 +12,8 @@ import java.util.Set;
 final class DigestGate {
   private final Channel channel;
   private final NodeContext context;
-  private final RosterCheck check;
+  private final RosterCheckQueue queue;
   private final Runnable openListener;
-  private final Alarm alarm;
-
-  /** The tasks that the running round covers. */
-  private final Set<Runnable> coveredTasks = new LinkedHashSet<>();
-
-  private final Set<Runnable> queuedTasks = new LinkedHashSet<>();
   private long checkedPeriodNumber = -1;
 
   /** Takes the {@code openListener} that runs after each check which {@link #isOpen} has begun. */
@@ -32,8 +21,9 @@ final class DigestGate {
     this.channel = channel;
     this.context = channel.getContext();
     this.openListener = openListener;
-    this.alarm = context.createAlarm(this::advanceCheck);
-    this.check = new RosterCheck(channel, alarm);
+    this.queue =
+        new RosterCheckQueue(
+            channel, () -> checkedPeriodNumber = context.getOnlinePeriod().getNumber());
   }
 
   /** Returns whether this device's own access allows the exchange, now or after a check. */
@@ -52,7 +42,7 @@ final class DigestGate {
     period.updateState();
     if (checkedPeriodNumber == period.getNumber()) {
       return true;
-    } else if (!coveredTasks.contains(openListener)) {
+    } else if (!queue.isCovered(openListener)) {
       runAfterCheck(openListener);
     }
     return false;
@@ -63,25 +53,13 @@ final class DigestGate {
     if (!isPrivate()) {
       task.run();
     } else {
-      queuedTasks.add(task);
-      alarm.scheduleWithin(0);
+      queue.addTask(task);
     }
   }
 
   /** Advances the check for the waiting tasks. Called with each heartbeat, for the timeouts. */
   void advanceCheck() {
-    if (coveredTasks.isEmpty()) {
-      coveredTasks.addAll(queuedTasks);
-      queuedTasks.clear();
-      check.startRound();
-    }
-    if (!coveredTasks.isEmpty() && check.advanceRound()) {
-      checkedPeriodNumber = context.getOnlinePeriod().getNumber();
-      List<Runnable> tasks = new ArrayList<>(coveredTasks);
-      coveredTasks.clear();
-      tasks.forEach(Runnable::run);
-      alarm.scheduleWithin(0);
-    }
+    queue.advanceCheck();
   }
 
   boolean isPrivate() {

@@ -61,7 +61,8 @@ public final class RosterCheck {
     long remainingMillis = context.getPrivacyPolicy().getRequiredOnlineMillis() - onlineMillis;
     if (onlineMillis < 0) {
       return false;
-    } else if (remainingMillis > 0) {
+    } else if (remainingMillis > 0 && channel.getRole() != Channel.Role.ARCHIVE) {
+      // An archive does not wait: it searches for no carriers, and its visitors leave soon.
       progressAlarm.scheduleWithin(remainingMillis);
       return false;
     }

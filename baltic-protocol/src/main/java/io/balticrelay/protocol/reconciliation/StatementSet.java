@@ -64,6 +64,9 @@ public final class StatementSet implements ReconciledSet<Statement> {
   private final Map<QuotaKey, Usage> usages = new HashMap<>();
   private final List<Consumer<Statement>> listeners = new ArrayList<>();
 
+  /** Null unless the channel is open, since only then the set is compared with peers. */
+  private @Nullable RosterCheckQueue checkQueue;
+
   /** The outcome of {@link #addStatement}. */
   public enum AddResult {
     ADDED,
@@ -125,6 +128,20 @@ public final class StatementSet implements ReconciledSet<Statement> {
   /** Registers a receiver of the statements that are added from now on. */
   public void addListener(Consumer<Statement> listener) {
     listeners.add(listener);
+  }
+
+  /**
+   * Runs {@code task} once, after a {@link RosterCheck} that begins no earlier than this call. It
+   * never runs if the channel is or gets closed.
+   */
+  public void runAfterRosterCheck(Runnable task) {
+    if (checkQueue != null) {
+      checkQueue.addTask(task);
+    }
+  }
+
+  void setCheckQueue(RosterCheckQueue checkQueue) {
+    this.checkQueue = checkQueue;
   }
 
   /**

@@ -77,13 +77,7 @@ class PrivateKeyDurabilityTest {
     member.bringOnline();
     followChannel(member);
     BalticNode node = member.getNode();
-    String appointment =
-        Appointments.signAppointment(
-            world.authority,
-            channel,
-            member.id,
-            world.awaitResult(node.getChannelMembers(channel)));
-    world.awaitResult(node.applyAppointment(channel, appointment));
+    appointAdministrator(member);
     world.awaitResult(node.removeChannelMember(channel, creator.id));
     saveText(member, "second");
 
@@ -166,6 +160,63 @@ class PrivateKeyDurabilityTest {
     followChannel(contact);
 
     assertThat(readTexts(contact)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void additionThatIsUndoneOfflineGrantsNoKey(boolean isRestarted) {
+    saveSecretAfterARemoval();
+    creator.setDisconnected(true);
+    addMember(newcomer);
+    if (isRestarted) {
+      creator.closeProcess();
+      creator.startProcess(true);
+      world.runFor(SETTLE_MILLIS);
+    }
+    world.awaitResult(creator.getNode().removeChannelMember(channel, newcomer.id));
+    creator.bringOnline();
+    world.runFor(SETTLE_MILLIS);
+
+    assertThat(readTexts(newcomer)).isEmpty();
+  }
+
+  @Test
+  void replacedAdministratorGrantsNoKeyToTheDeviceThatItAdds() {
+    saveSecretAfterARemoval();
+    creator.setDisconnected(true);
+    appointAdministrator(member);
+    addMember(newcomer);
+    creator.setDisconnected(false);
+    world.runFor(SETTLE_MILLIS);
+
+    assertThat(readTexts(newcomer)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void offlineAdditionIsGrantedAfterARestart(boolean isUnfollowed) {
+    saveSecretAfterARemoval();
+    member.closeProcess();
+    creator.setDisconnected(true);
+    addMember(newcomer);
+    if (isUnfollowed) {
+      world.awaitResult(creator.getNode().unfollowChannel(channel));
+    }
+    creator.closeProcess();
+    creator.bringOnline();
+    world.runFor(SETTLE_MILLIS);
+
+    assertThat(readTexts(newcomer)).containsExactly("secret");
+  }
+
+  /** Leaves {@code newcomer} as a former member whose public key the others have. */
+  private void saveSecretAfterARemoval() {
+    for (Device device : List.of(member, newcomer)) {
+      addMember(device);
+      followChannel(device);
+    }
+    world.awaitResult(creator.getNode().removeChannelMember(channel, newcomer.id));
+    saveText(creator, "secret");
   }
 
   @Test
@@ -543,6 +594,17 @@ class PrivateKeyDurabilityTest {
             refusal ->
                 assertThat(refusal.getReason()).isEqualTo(BalticException.Reason.NOT_A_MEMBER));
     assertThat(readTexts(creator)).containsExactly("first");
+  }
+
+  private void appointAdministrator(Device device) {
+    BalticNode node = device.getNode();
+    String appointment =
+        Appointments.signAppointment(
+            world.authority,
+            channel,
+            device.id,
+            world.awaitResult(node.getChannelMembers(channel)));
+    world.awaitResult(node.applyAppointment(channel, appointment));
   }
 
   private void addMember(Device device) {
