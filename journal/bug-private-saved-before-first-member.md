@@ -12,12 +12,20 @@
   decrypts directly, where before only keys derived from it did. A carrier reveals that it has seen a device.
 - **Test:** `PrivateKeyDurabilityTest#firstAdditionCarriesTheKeyOfEarlierPosts`, with the credential at the author and only at the holders.
 
+## After restarts
+
+The credentials were only in memory, so the loss returned once every carrier had restarted during the member's absence. Each device now
+stores those of 1,024 devices to which it has had a link (`StoredCredentials`), at about 130 bytes each.
+`access/first_member_after_restarts` and `KeyDistributionTest#soleMemberGrantsToTheCredentialOfAPeerFromBeforeItsRestart` show it.
+
 ## What stays open
 
-If neither the author nor a carrier in reach has verified the member's credential since its start, the post still depends on its author
-until the member follows (`#memberWithAnUnknownCredentialReadsASoleMembersPost`, expected to fail; `baltic channel list` marks that member).
-Storing credentials would narrow this, but cannot end it. A device that has never connected is known only by its id, a hash. Whatever
-the holders have then lets either everybody with the channel's name decrypt, or nobody.
+If neither the author nor a carrier in reach has the member's credential, the post still depends on its author until the member follows
+(`#memberWithAnUnknownCredentialReadsASoleMembersPost`, expected to fail; `baltic channel list` marks that member).
+
+No fix exists for a device that has never connected. Until the author is lost, the others know only its id, a hash, so nothing that they
+store depends on its key. Afterwards the holders' files and the channel's name therefore let either every device decrypt, or none. The
+first breaks K1.
 
 ## Rejected, by reasoning
 

@@ -36,7 +36,8 @@ def run_revoked_administrator_adds_member(lab: Lab) -> str:
     require_condition(result.returncode == 0, f"device revoke exited with code {result.returncode}: {result.stdout}")
     wait_for_condition(lambda: administrator.id not in get_roster(other, channel)["members"], "the revocation has not spread")
 
-    set_online(others, False)
+    for node in others:
+        node.stop_process()
     connect_nodes(island)
     if not IS_CONTROL:
         set_membership(administrator, channel, intruder, True)
@@ -44,6 +45,8 @@ def run_revoked_administrator_adds_member(lab: Lab) -> str:
     expected_version = get_roster(administrator, channel)["version"]
     wait_for_condition(lambda: get_roster(intruder, channel)["version"] == expected_version, "the roster has not arrived")
     administrator.set_online(False)
+    for node in others:
+        node.start_process()
     connect_nodes([*others, second_contact, intruder])
     wait_for_condition(lambda: get_roster(member, channel)["version"] == expected_version, "the addition has not spread")
     post_text(member, channel, "secret")

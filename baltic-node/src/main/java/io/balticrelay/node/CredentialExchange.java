@@ -45,7 +45,7 @@ final class CredentialExchange {
 
   /** The limit on responses keeps a faulty requester from using up this device's quota. */
   private void answerRequest(MemberId member) {
-    Credential credential = engine.identity.findTrustedCredential(member);
+    Credential credential = StoredCredentials.findCredential(engine, member);
     if (credential != null
         && copy.isOpen()
         && findResponse(member) == null
@@ -57,7 +57,7 @@ final class CredentialExchange {
 
   /** Returns the credential of {@code member}, or null after asking the carriers for it. */
   @Nullable Credential requestCredential(MemberId member) {
-    Credential known = engine.identity.findTrustedCredential(member);
+    Credential known = StoredCredentials.findCredential(engine, member);
     Credential credential = known == null ? findResponse(member) : known;
     if (credential == null
         && copy.getStatements().getStatements(REQUEST_KIND).stream()

@@ -47,6 +47,7 @@ final class EventDispatcher implements Membership.Listener, Messaging.Listener {
 
   @Override
   public void onLinkUp(Membership.LinkStatus link) {
+    StoredCredentials.storeCredential(engine, link.peer());
     dispatchEvent(listener -> listener.onLinkUp(link));
   }
 

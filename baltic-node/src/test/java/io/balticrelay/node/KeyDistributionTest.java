@@ -9,6 +9,7 @@ import com.google.protobuf.ByteString;
 import io.balticrelay.node.identity.Authority;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.membership.Membership;
 import io.balticrelay.protocol.message.Dependency;
 import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.protocol.message.Post;
@@ -126,6 +127,22 @@ final class KeyDistributionTest extends OfflineChannelFixture {
                 || required.contains(statement.computeFingerprint()));
 
     assertThat(isReadable(reader, creator, post)).isTrue();
+  }
+
+  @Test
+  void soleMemberGrantsToTheCredentialOfAPeerFromBeforeItsRestart() throws IOException {
+    NodeEngine member = startEngine("member");
+    assertThat(creator.identity.isTrusted(member.authenticator.getCredential())).isTrue();
+    Membership.LinkStatus link = new Membership.LinkStatus(getId(member), "", false, List.of(), 1);
+    awaitResult(creator.calls.runCall(() -> creator.events.onLinkUp(link)));
+    creator.stopNode(true);
+    creator = startEngine("creator");
+    Post post = encryptPost(creator);
+
+    setMember(getId(member), true);
+    awaitResult(new BalticNode(member).followChannel(channel));
+
+    waitUntilReadable(creator, member, creator, post);
   }
 
   @Test

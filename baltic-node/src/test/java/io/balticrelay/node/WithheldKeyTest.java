@@ -23,12 +23,18 @@ final class WithheldKeyTest extends OfflineChannelFixture {
   @BeforeEach
   void deliverPosts() throws IOException {
     keyOwner = startMember("owner");
-    startMember("absent");
+    NodeEngine absent = startMember("absent");
     // Without the creator's epoch and public key, the owner creates an epoch and cannot grant it.
+    // Another member's public key keeps it from granting the key to the creator's credential.
     copyStatements(
-        creator, keyOwner, statement -> statement.kind().equals(ChannelRoster.MEMBER_KIND));
+        creator,
+        keyOwner,
+        statement ->
+            statement.kind().equals(ChannelRoster.MEMBER_KIND)
+                || getId(absent).equals(statement.getSignerId()));
     unreadablePost = encryptPost(keyOwner);
     copyAllStatements(keyOwner, creator);
+    assertThat(isReadable(creator, keyOwner, unreadablePost)).isFalse();
     appendPost(creator, keyOwner, channel, unreadablePost);
 
     Post readablePost = encryptPost(creator);

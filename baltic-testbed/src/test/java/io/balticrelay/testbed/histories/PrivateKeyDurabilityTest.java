@@ -69,8 +69,8 @@ class PrivateKeyDurabilityTest {
   }
 
   @Test
-  void streamWaitsForTheKeyOfAFormerMemberThatIsOffline() {
-    stopAndForgetDevice(member);
+  void streamWaitsForTheKeyOfAFormerMemberThatIsOffline() throws IOException {
+    member = enrollOfflineDevice();
     saveText(creator, "first");
     addMember(member);
     creator.setDisconnected(true);
@@ -137,7 +137,7 @@ class PrivateKeyDurabilityTest {
   @Test
   @ExpectedFailure("no key can be encrypted for a device whose credential no carrier has")
   void memberWithAnUnknownCredentialReadsASoleMembersPost() throws IOException {
-    stopAndForgetDevice(member);
+    member = enrollOfflineDevice();
     saveText(creator, "first");
     addMember(member);
     creator.killProcess();
@@ -395,11 +395,11 @@ class PrivateKeyDurabilityTest {
     }
   }
 
-  /** Restarts the other devices, so that none has the credential of {@code absent}. */
-  private void stopAndForgetDevice(Device absent) {
-    world.devices.forEach(Device::closeProcess);
-    world.devices.stream().filter(device -> device != absent).forEach(Device::bringOnline);
-    world.runFor(SETTLE_MILLIS);
+  /** Returns a device that has never had a link, so that no other has its credential. */
+  private Device enrollOfflineDevice() throws IOException {
+    Device device = new Device(world, DEVICE_COUNT);
+    world.devices.add(device);
+    return device;
   }
 
   @Test
