@@ -39,7 +39,7 @@ public final class BalticException extends RuntimeException {
     TOO_MANY_CHANNELS,
     /** The call needs the node to be online. */
     OFFLINE,
-    /** Too many posts are in progress. Retry later. */
+    /** Too many posts or invites are in progress. Retry later. */
     OVERLOADED,
     /** An earlier post has the same idempotency key and a different payload. */
     KEY_CONFLICT,

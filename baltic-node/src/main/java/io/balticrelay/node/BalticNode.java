@@ -9,6 +9,7 @@ import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.messaging.Messaging;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
 import io.balticrelay.protocol.reconciliation.Statement;
+import io.balticrelay.protocol.signaling.TooManyInvitesException;
 import io.balticrelay.protocol.sync.Digest;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -466,7 +467,11 @@ public final class BalticNode implements AutoCloseable {
           if (membership.getState() == Membership.State.OFFLINE) {
             throw new BalticException(Reason.OFFLINE, "an invite needs the node to be online");
           }
-          call.accept(promise);
+          try {
+            call.accept(promise);
+          } catch (TooManyInvitesException e) {
+            throw new BalticException(Reason.OVERLOADED, String.valueOf(e.getMessage()));
+          }
         });
   }
 

@@ -1,6 +1,5 @@
 package io.balticrelay.node;
 
-import java.lang.ref.WeakReference;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -8,7 +7,6 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +20,7 @@ final class BatchRead extends ApplicationFuture<List<Message>> {
   /**
    * The direct and indirect dependents, whose callbacks take the batch unless they are abandoned.
    */
-  private final Queue<Stage<?>> stages = new ConcurrentLinkedQueue<>();
+  private final Queue<ReadStage<?>> stages = new ConcurrentLinkedQueue<>();
 
   private final EventLoopScheduler scheduler;
   private volatile @Nullable Thread completingThread;
@@ -45,7 +43,8 @@ final class BatchRead extends ApplicationFuture<List<Message>> {
       super.runCompletion();
       return;
     }
-    removeEndedStages();
+    // A stage that is complete before this read never gets its batch.
+    stages.stream().filter(ReadStage::isDone).forEach(ReadStage::markEnded);
     completingThread = Thread.currentThread();
     super.runCompletion();
     completingThread = null;
@@ -72,7 +71,18 @@ final class BatchRead extends ApplicationFuture<List<Message>> {
     OfferedMessages messages = offeredMessages;
     return isTaken
         || (messages != null && messages.isAccessed())
-        || stages.stream().anyMatch(stage -> !stage.isChainAbandoned.get());
+        || stages.stream().anyMatch(stage -> !stage.isAbandoned());
+  }
+
+  /**
+   * Returns whether the batch has reached only functions whose results nobody has waited for. Their
+   * access to the list takes nothing.
+   */
+  boolean isBatchDiscarded() {
+    return !isTaken
+        && !Thread.currentThread().equals(completingThread)
+        && stages.stream().allMatch(ReadStage::isDiscarding)
+        && stages.stream().anyMatch(ReadStage::hasRunFunction);
   }
 
   /** Returns whether a wait has timed out, and no thread, callback or future is waiting now. */
@@ -123,82 +133,17 @@ final class BatchRead extends ApplicationFuture<List<Message>> {
   /** A callback takes the batch. */
   @Override
   public <U> CompletableFuture<U> newIncompleteFuture() {
-    removeEndedStages();
-    Stage<U> stage = new Stage<>(scheduler, new WeakReference<>(this), new AtomicBoolean());
-    stages.add(stage);
+    ReadStage<U> stage = new ReadStage<>(scheduler, this);
+    addStage(stage);
     return stage;
   }
 
-  /** A stage that is complete before this read never gets its batch. */
-  private void removeEndedStages() {
-    for (Stage<?> stage : stages) {
-      if (stage.isDone() && !isDone()) {
-        stage.isChainAbandoned.set(true);
-      }
-    }
-    stages.removeIf(stage -> stage.isChainAbandoned.get());
+  void addStage(ReadStage<?> stage) {
+    stages.add(stage);
   }
 
   private List<Message> takeBatch(List<Message> messages) {
     isTaken = true;
     return messages;
-  }
-
-  /** Records a timeout or cancellation, after which its callback or its result may be skipped. */
-  private static final class Stage<T> extends GuardedFuture<T> {
-    /** Shared by a direct dependent of the read and all stages that depend on it. */
-    final AtomicBoolean isChainAbandoned;
-
-    private final EventLoopScheduler scheduler;
-    private final WeakReference<BatchRead> read;
-
-    Stage(
-        EventLoopScheduler scheduler,
-        WeakReference<BatchRead> read,
-        AtomicBoolean isChainAbandoned) {
-      super(scheduler, read);
-      this.scheduler = scheduler;
-      this.read = read;
-      this.isChainAbandoned = isChainAbandoned;
-    }
-
-    @Override
-    public <U> CompletableFuture<U> newIncompleteFuture() {
-      Stage<U> stage = new Stage<>(scheduler, read, isChainAbandoned);
-      BatchRead pendingRead = read.get();
-      if (pendingRead != null && !pendingRead.isDone()) {
-        pendingRead.stages.add(stage);
-      }
-      return stage;
-    }
-
-    @Override
-    public boolean complete(T value) {
-      isChainAbandoned.set(true);
-      return super.complete(value);
-    }
-
-    @Override
-    public boolean completeExceptionally(Throwable failure) {
-      isChainAbandoned.set(true);
-      return super.completeExceptionally(failure);
-    }
-
-    @Override
-    public boolean cancel(boolean mayInterruptIfRunning) {
-      isChainAbandoned.set(true);
-      return super.cancel(mayInterruptIfRunning);
-    }
-
-    @Override
-    public T get(long timeout, TimeUnit unit)
-        throws InterruptedException, ExecutionException, TimeoutException {
-      try {
-        return super.get(timeout, unit);
-      } catch (InterruptedException | TimeoutException e) {
-        isChainAbandoned.set(true);
-        throw e;
-      }
-    }
   }
 }

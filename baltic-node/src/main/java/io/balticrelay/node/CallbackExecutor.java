@@ -2,9 +2,9 @@ package io.balticrelay.node;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Executor;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadFactory;
@@ -89,7 +89,7 @@ final class CallbackExecutor implements Executor {
    */
   private final class TaskQueue implements Executor {
     private final int nextIndex;
-    private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+    private final Deque<Runnable> tasks = new ConcurrentLinkedDeque<>();
     private final AtomicInteger workerCount = new AtomicInteger();
     private final AtomicLong takenTaskCount = new AtomicLong();
     private final AtomicBoolean isWorkerStarting = new AtomicBoolean();
@@ -136,10 +136,16 @@ final class CallbackExecutor implements Executor {
       hasStartFailed = false;
       currentQueue.set(this);
       awaitStall();
-      workerCount.incrementAndGet();
+      int workerNumber = workerCount.incrementAndGet();
       isWorkerStarting.set(false);
       try {
-        for (Runnable task = pollTask(); task != null; task = pollTask()) {
+        // Every second added worker begins with the newest task, so that a backlog of blocking
+        // tasks delays no later one for long.
+        Runnable newest =
+            workerNumber > MIN_WORKER_COUNT && workerNumber % 2 == 0 ? tasks.pollLast() : null;
+        for (Runnable task = newest == null ? pollTask() : newest;
+            task != null;
+            task = pollTask()) {
           takenTaskCount.incrementAndGet();
           startWorker();
           task.run();

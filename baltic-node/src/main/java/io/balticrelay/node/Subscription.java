@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A subscription has one read at a time. A read that is cancelled or times out consumes no
  * message: after a {@code get} that has timed out or was interrupted, the next read returns the
  * same batch, unless the application has taken it since, with {@code get}, {@code join} or a
- * callback.
+ * callback. A function, as of {@code thenApply}, takes nothing if the wait for its result has timed
+ * out, unless the application retrieves that result before its next read.
  *
  * <p>The subscription cannot see a timeout of another future, such as that of {@code anyOf}. If a
  * batch has reached only such a future, and the application has not accessed the list before its
@@ -144,6 +145,9 @@ public final class Subscription implements AutoCloseable {
       boolean isDone = request.isDone();
       MessageSource.Batch batch = offeredBatch;
       boolean hasBatch = isDone && batch != null && request.hasOfferedResult();
+      OfferedMessages repeatedOffer = hasBatch ? request.repeatOffer() : null;
+      // A discarded batch is read from the disk again.
+      hasBatch &= repeatedOffer != null || !request.isBatchDiscarded();
       if (!isDone && !isRequestDecided && acceptsEmptyBatch && !this.acceptsEmptyBatch) {
         if (!request.isUnobserved()) {
           return CompletableFuture.completedFuture(new ArrayList<>());
@@ -155,9 +159,8 @@ public final class Subscription implements AutoCloseable {
         return request;
       }
       if (hasBatch && batch != null) {
-        OfferedMessages offer = request.repeatOffer();
-        if (offer != null) {
-          return repeatBatch(offer);
+        if (repeatedOffer != null) {
+          return repeatBatch(repeatedOffer);
         }
         cursor = batch.end();
       }

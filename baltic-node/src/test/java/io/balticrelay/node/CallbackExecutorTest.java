@@ -51,14 +51,38 @@ final class CallbackExecutorTest {
   @Test
   void taskRunsBehindManyThatWaitForIt() {
     CompletableFuture<Void> last = new CompletableFuture<>();
-    for (int index = 0; index < 100; index++) {
-      executor.execute(last::join);
-    }
+    AtomicInteger startedCount = new AtomicInteger();
 
-    executor.execute(() -> last.complete(null));
+    for (int index = 0; index < 101; index++) {
+      executor.execute(
+          () -> {
+            if (startedCount.incrementAndGet() == 101) {
+              last.complete(null);
+            }
+            last.join();
+          });
+    }
 
     awaitResult(last);
     assertThat(threadCount.get()).isGreaterThan(100);
+  }
+
+  @Test
+  void taskDoesNotWaitUntilEveryEarlierBlockingTaskHasAThread() {
+    CompletableFuture<Integer> last = new CompletableFuture<>();
+    AtomicInteger startedCount = new AtomicInteger();
+    for (int index = 0; index < 300; index++) {
+      executor.execute(
+          () -> {
+            startedCount.incrementAndGet();
+            last.join();
+          });
+    }
+
+    executor.execute(() -> last.complete(startedCount.get()));
+
+    // 250 workers would need a stall of 7 s in the loop above.
+    assertThat(awaitResult(last)).isLessThan(250);
   }
 
   @Test

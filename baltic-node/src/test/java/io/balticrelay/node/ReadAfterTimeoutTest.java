@@ -155,6 +155,71 @@ class ReadAfterTimeoutTest {
     assertThat(readTexts()).containsExactly("second");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"apply", "async", "handle", "twice", "deadline"})
+  void aResultThatNobodyHasRetrievedAfterATimeoutConsumesNoMessage(String chain) {
+    CompletableFuture<List<String>> texts =
+        switch (chain) {
+          case "async" -> firstRead.thenApplyAsync(TestDeployment::decodePayloads);
+          case "handle" -> firstRead.handle((messages, failure) -> decodePayloads(messages));
+          default -> firstRead.thenApply(TestDeployment::decodePayloads);
+        };
+    switch (chain) {
+      case "twice" -> assertTimesOut(texts.thenApply(List::size));
+      case "deadline" ->
+          waitUntil(texts.thenApply(List::size).orTimeout(1, TimeUnit.MILLISECONDS)::isDone);
+      default -> assertTimesOut(texts);
+    }
+    saveText("first");
+    waitUntil(texts::isDone);
+    saveText("second");
+
+    assertThat(readTexts()).first().isEqualTo("first");
+  }
+
+  @Test
+  void aResultThatIsRetrievedAfterATimeoutIsNotRepeated() {
+    CompletableFuture<List<String>> texts = firstRead.thenApply(TestDeployment::decodePayloads);
+    assertTimesOut(texts);
+    saveText("first");
+    assertThat(awaitResult(texts)).containsExactly("first");
+    saveText("second");
+
+    assertThat(readTexts()).containsExactly("second");
+  }
+
+  @Test
+  void aConsumerThatRunsAfterATimeoutTakesItsBatch() {
+    List<String> texts = new ArrayList<>();
+    CompletableFuture<Void> consumer =
+        firstRead.thenApply(TestDeployment::decodePayloads).thenAccept(texts::addAll);
+    assertTimesOut(consumer);
+    saveText("first");
+    waitUntil(consumer::isDone);
+    saveText("second");
+
+    assertThat(texts).containsExactly("first");
+    assertThat(readTexts()).containsExactly("second");
+  }
+
+  @Test
+  void aCallbackThatIsBusyWithTheOtherFutureConsumesNoMessage() {
+    CompletableFuture<List<Message>> otherRead = new CompletableFuture<>();
+    CompletableFuture<Void> either =
+        firstRead.acceptEither(
+            otherRead,
+            messages -> {
+              saveText("first");
+              waitUntil(firstRead::isDone);
+            });
+    otherRead.complete(List.of());
+    awaitResult(either);
+    saveText("second");
+
+    assertThat(readTexts()).containsExactly("first");
+    assertThat(readTexts()).containsExactly("second");
+  }
+
   @Test
   void aChainWithoutATimeoutTakesItsBatchBeforeTheListIsAccessed() {
     CompletableFuture<List<Message>> stage =

@@ -20,7 +20,10 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.nio.file.Path;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.Collectors;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -35,6 +38,7 @@ import java.util.concurrent.TimeUnit;
  */
 public final class Chat {
   private static final int PAGE_SIZE = 50;
+  private static final int MAX_DEFERRAL_SECONDS = 5;
   private static final HistoryQuery PAGE = HistoryQuery.NEWEST.withLimit(PAGE_SIZE);
 
   private final BalticNode node;
@@ -49,8 +53,8 @@ public final class Chat {
   /** Up to this offset, only pages print the messages from before {@link #startMillis}. */
   private long historyEndOffset;
 
-  /** The stream's last messages that wait for the first page. Guarded by this. */
-  private final Queue<Message> deferredMessages = new ArrayDeque<>();
+  /** The new messages that wait for the first page. Guarded by this. */
+  private final List<Message> deferredMessages = new ArrayList<>();
 
   /** Guarded by this. */
   private long maxPrintedOffset;
@@ -126,10 +130,18 @@ public final class Chat {
   }
 
   private synchronized void printFirstPage() {
+    if (historyEndOffset != Long.MAX_VALUE) {
+      return;
+    }
     historyEndOffset = node.getStatus().join().channels().get(channel).messageCount();
-    deferredMessages.clear();
     nextPage = PAGE;
-    printNextPage();
+    List<Message> page = readNextPage();
+    // The new messages that the page lacks are older than its own.
+    Set<MessageId> pageIds = page.stream().map(Message::id).collect(Collectors.toSet());
+    deferredMessages.removeIf(message -> pageIds.contains(message.id()));
+    deferredMessages.forEach(this::printMessage);
+    deferredMessages.clear();
+    page.forEach(this::printMessage);
   }
 
   private void handleLine(String line) {
@@ -161,11 +173,16 @@ public final class Chat {
       System.out.println("(no older messages)");
       return;
     }
+    readNextPage().forEach(this::printMessage);
+  }
+
+  /** Returns the page's messages, the oldest first. */
+  private synchronized List<Message> readNextPage() {
     History page = node.readHistory(channel, nextPage).join();
-    for (int index = page.messages().size() - 1; index >= 0; index--) {
-      printMessage(page.messages().get(index));
-    }
     nextPage = page.next() == null ? null : PAGE.withBefore(page.next());
+    List<Message> messages = new ArrayList<>(page.messages());
+    Collections.reverse(messages);
+    return messages;
   }
 
   /** Requests the next batch only after printing this one, which is all the backpressure needed. */
@@ -187,17 +204,19 @@ public final class Chat {
 
   private synchronized void printIfNew(Message message) {
     Long timestampMillis = message.timestampMillis();
-    if (message.offset() > historyEndOffset
-        || (timestampMillis != null && timestampMillis >= startMillis)) {
-      deferredMessages.forEach(this::printMessage);
-      deferredMessages.clear();
-      printMessage(message);
-    } else if (historyEndOffset == Long.MAX_VALUE) {
-      deferredMessages.add(message);
-      if (deferredMessages.size() > PAGE_SIZE) {
-        deferredMessages.remove();
-      }
+    if (message.offset() <= historyEndOffset
+        && (timestampMillis == null || timestampMillis < startMillis)) {
+      return;
     }
+    if (historyEndOffset != Long.MAX_VALUE) {
+      printMessage(message);
+      return;
+    }
+    if (deferredMessages.isEmpty()) {
+      // A device that cannot catch up still shows the conversation.
+      CompletableFuture.delayedExecutor(MAX_DEFERRAL_SECONDS, TimeUnit.SECONDS).execute(this::printFirstPage);
+    }
+    deferredMessages.add(message);
   }
 
   private void resumeReading(Throwable failure) {
