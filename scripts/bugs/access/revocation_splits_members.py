@@ -1,0 +1,53 @@
+#!/usr/bin/env python3
+"""A member is offline while the administrator adds another and is later revoked; the two members then disagree on the roster for good.
+
+Kind: wrong answer
+Trigger: plain use
+Promise: K2, K4, K5, K9 (nobody has removed the added member, and both members are online)
+Got: The returning member lists the added one as a former member and withholds the key of its saved post. The added member stays at
+    awaiting_key, and its stream also stops before its own later post. The control run keeps the first member online for the addition.
+Cause: Since e40f70d6, Attestations.findAttestedMembers follows only the chains from the own attestation. A link compares revocations
+    before statements, so a returning member attests its old roster, however long before the revocation the addition had spread.
+Fix: The carriers also had the addition before the revocation, and could attest it. Or let the authority sign the roster with the revocation.
+"""
+
+import sys
+
+from access_support import (
+    READ_TIMEOUT_S, add_devices, connect_nodes, describe_channel, poll_condition, require_promise, run_bug, wait_for_texts,
+    wait_until_confirmed,
+)
+from audit_client import create_private_channel, follow_channel, get_roster, post_text, read_texts, run_authority_command, set_membership, wait_for_count
+from netlab import IS_CONTROL, Lab, start_connected
+
+
+def run_revocation_splits_members(lab: Lab) -> str:
+    contact, administrator, absent, added, *_ = add_devices(lab, "contact", "administrator", "absent", "added", "holder0", "holder1")
+    start_connected(lab.nodes)
+    channel = create_private_channel(administrator, "hr", [absent])
+    wait_until_confirmed(administrator, channel, [absent])
+    absent.set_online(IS_CONTROL)
+    set_membership(administrator, channel, added, True)
+    follow_channel(added, channel)
+    wait_until_confirmed(administrator, channel, [added])
+    post_text(administrator, channel, "first")
+    wait_for_texts(added, channel, ["first"])
+    administrator.kill_process()
+    run_authority_command(lab, contact, "device", "revoke", administrator.id)
+
+    connect_nodes([node for node in lab.nodes if node is not administrator])
+    wait_for_count(absent, channel, 1)
+    post_text(absent, channel, "second")
+    wait_for_count(added, channel, 2)
+    post_text(added, channel, "third")
+    is_delivered = poll_condition(lambda: read_texts(added, channel) == ["first", "second", "third"], READ_TIMEOUT_S)
+    summary = (
+        f"the added member reads {read_texts(added, channel)}, {describe_channel(added, channel)};"
+        f" in the other member's roster is_member={added.id in get_roster(absent, channel)['members']}"
+    )
+    require_promise(is_delivered, summary)
+    return summary
+
+
+if __name__ == "__main__":
+    sys.exit(run_bug(run_revocation_splits_members))
