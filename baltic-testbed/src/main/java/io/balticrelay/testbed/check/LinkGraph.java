@@ -180,14 +180,18 @@ final class LinkGraph {
             });
   }
 
-  /** A change of the shared channels splits the report of one link, so all its parts count. */
+  /**
+   * A change of the shared channels splits the report of one link, so all its parts count. A link
+   * that replaces an earlier one may come from a handshake that was in flight at the rebind, so it
+   * too must carry a later frame.
+   */
   private static boolean isBrokenByRebind(
       DeviceRecord device, Link part, long rebindMicros, long limitMicros) {
     Link first = part;
     Link last = part;
     List<Link> links = device.links();
     for (int index = links.size() - 1; index >= 0; index--) {
-      first = isContinuation(links.get(index), first) ? links.get(index) : first;
+      first = isAdjacent(links.get(index), first) ? links.get(index) : first;
     }
     for (Link other : links) {
       last = isContinuation(last, other) ? other : last;
@@ -197,9 +201,11 @@ final class LinkGraph {
         && last.downMicros() <= rebindMicros + limitMicros;
   }
 
+  private static boolean isAdjacent(Link earlier, Link later) {
+    return earlier.peer() == later.peer() && earlier.downMicros() == later.upMicros();
+  }
+
   private static boolean isContinuation(Link earlier, Link later) {
-    return earlier.peer() == later.peer()
-        && earlier.downMicros() == later.upMicros()
-        && !earlier.channels().equals(later.channels());
+    return isAdjacent(earlier, later) && !earlier.channels().equals(later.channels());
   }
 }

@@ -10,6 +10,8 @@ import io.balticrelay.testbed.workload.WorkloadBuilder;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class LinkCheckTest {
   private final WorkloadBuilder builder = ScriptedRun.createBuilder();
@@ -100,6 +102,23 @@ class LinkCheckTest {
         11, 4, observer -> observer.onLinkUp(toMicros(11), 3, new int[] {ScriptedRun.CHANNEL, 1}));
 
     assertFindings(run.createReport(), "isolated_over_30_s");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"11.5, true", "15, false"})
+  void countsALinkThatReplacesAnotherAfterARebindOnlyIfItCarriesALaterFrame(
+      double frameSeconds, boolean isBroken) {
+    ScriptedRun run = new ScriptedRun(builder.addEvent(new Event.Rebind(toMicros(10), 4)).build());
+    run.linkRule =
+        (device, peer, seconds, isPossible) ->
+            isPossible && ((device != 4 && peer != 4) || seconds < 22 || seconds >= 45);
+    run.addStep(11, 4, observer -> observer.onLinkDown(toMicros(11), 3));
+    run.addStep(
+        11, 4, observer -> observer.onLinkUp(toMicros(11), 3, new int[] {ScriptedRun.CHANNEL}));
+    run.addStep(frameSeconds, 4, observer -> observer.onFramesReceived(toMicros(frameSeconds), 3));
+
+    assertThat(run.createReport().at("/violations/isolated_over_30_s").asInt())
+        .isEqualTo(isBroken ? 1 : 0);
   }
 
   @Test
