@@ -12,4 +12,4 @@ that one. The receiver verifies and spreads it like any other, so the replay no 
 **Limit.** One correct member must have seen the root expire, and still have it among its eight latest. If the whole fleet stops together with both roots, nobody has.
 Closing that needs a signed answer to a fresh challenge, which is not built. A timestamp in the certificate would depend on clocks, which may be wrong.
 
-**Tests.** `BeaconReplayTest`, with all members restarted, and with most of them lacking the stored beacons.
+**Tests.** `BeaconReplayTest`, with all members restarted, and with most of them lacking the stored beacons. The limit, in which all lack them, is an expected failure there.
