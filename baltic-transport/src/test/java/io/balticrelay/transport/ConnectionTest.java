@@ -293,6 +293,22 @@ class ConnectionTest {
   }
 
   @Test
+  void closesConnectionWhosePeerAcknowledgesOnlyPacketsWithoutTheControlFrame() {
+    sender.isDropped = (packet, recipient) -> packet.getByteCount() > 200;
+    sendFrames(Lane.CONTROL, 1, 400);
+    for (int second = 0; second < 27; second++) {
+      assertThat(second > 21 || sender.closed.isEmpty()).isTrue();
+      for (int index = 0; index < 50; index++) {
+        sendFrames(Lane.BULK, 1, 10);
+        clock.runFor(20);
+      }
+    }
+
+    assertThat(receiver.frames).isNotEmpty().allMatch(frame -> frame.getLane() == Lane.BULK);
+    assertThat(sender.closed).containsExactly(connection);
+  }
+
+  @Test
   void releasesEverythingAfterClosesInEveryStateUnderLoss() {
     sender.uplink.lossPercent = 30;
     sender.downlink.lossPercent = 30;

@@ -5,6 +5,9 @@ import java.io.IOException;
 
 /** A chunk that refers to the sender's frames. */
 public final class FrameChunk extends Chunk {
+  /** When these bytes were first transmitted, or {@link Long#MAX_VALUE}. */
+  public long firstSentMicros = Long.MAX_VALUE;
+
   private final QueuedFrame[] frames;
 
   /** {@code frames} are consecutive, and cover the chunk. */
@@ -15,7 +18,9 @@ public final class FrameChunk extends Chunk {
 
   /** Returns {@code byteCount} bytes, after the first {@code skippedBytes}. */
   public FrameChunk sliceChunk(int skippedBytes, int byteCount) {
-    return new FrameChunk(laneIndex, offset + skippedBytes, byteCount, frames);
+    FrameChunk slice = new FrameChunk(laneIndex, offset + skippedBytes, byteCount, frames);
+    slice.firstSentMicros = firstSentMicros;
+    return slice;
   }
 
   /** Delivers each frame whose last byte is in this chunk. */

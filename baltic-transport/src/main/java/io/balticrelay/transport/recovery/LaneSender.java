@@ -48,6 +48,11 @@ final class LaneSender {
     lostChunks.add(chunk);
   }
 
+  /** Returns when the first chunk to retransmit was first sent, or {@link Long#MAX_VALUE}. */
+  long getLostSinceMicros() {
+    return lostChunks.isEmpty() ? Long.MAX_VALUE : lostChunks.element().firstSentMicros;
+  }
+
   long getQueuedBytes() {
     return endOffset - sentOffset;
   }

@@ -56,6 +56,13 @@ final class LossDetector {
     return packets.peek();
   }
 
+  /** Returns a copy of the packets that are neither acknowledged nor lost. */
+  List<SentPacket> listOutstandingPackets() {
+    List<SentPacket> outstanding = new ArrayList<>(overtakenPackets);
+    outstanding.addAll(packets);
+    return outstanding;
+  }
+
   /** Returns the oldest packet of the most urgent lane that still has content, or null. */
   @Nullable SentPacket findPacketToRepeat() {
     SentPacket best = null;
@@ -160,8 +167,7 @@ final class LossDetector {
 
   /** Removes and returns every outstanding packet, because the connection has left their path. */
   List<SentPacket> takePackets() {
-    List<SentPacket> outstanding = new ArrayList<>(overtakenPackets);
-    outstanding.addAll(packets);
+    List<SentPacket> outstanding = listOutstandingPackets();
     overtakenPackets.clear();
     packets.clear();
     lostPackets.clear();

@@ -375,6 +375,10 @@ public final class ReliableSender implements LossDetector.Listener {
   private SentPacket trackPacket(DataPacket packet, boolean isInFlight, long nowMicros) {
     SentPacket sent = new SentPacket(packet, nowMicros);
     detector.addPacket(sent);
+    for (Chunk chunk : packet.chunks) {
+      FrameChunk content = (FrameChunk) chunk;
+      content.firstSentMicros = Math.min(content.firstSentMicros, nowMicros);
+    }
     trackedMicros = nowMicros;
     losslessPacketCount++;
     if (isInFlight) {
@@ -486,10 +490,27 @@ public final class ReliableSender implements LossDetector.Listener {
     packet.chunks = Collections.emptyList();
   }
 
-  /** Returns when the oldest packet above the acknowledged ones left, or {@link Long#MAX_VALUE}. */
+  /**
+   * Returns when the oldest packet above the acknowledged ones or the oldest unacknowledged control
+   * byte first left, or {@link Long#MAX_VALUE}. An acknowledgement of a later packet does not renew
+   * the lease at the peer, because no heartbeat is delivered behind a missing control byte.
+   */
   public long getUnacknowledgedSinceMicros() {
     SentPacket oldest = detector.findOldestPacket();
-    return oldest == null ? NEVER : oldest.sentMicros;
+    long sinceMicros =
+        Math.min(
+            oldest == null ? NEVER : oldest.sentMicros,
+            lanes[Chunk.CONTROL_LANE].getLostSinceMicros());
+    List<SentPacket> outstanding = detector.listOutstandingPackets();
+    outstanding.addAll(formerPathPackets);
+    for (SentPacket packet : outstanding) {
+      for (Chunk chunk : packet.chunks) {
+        if (chunk.laneIndex == Chunk.CONTROL_LANE) {
+          sinceMicros = Math.min(sinceMicros, ((FrameChunk) chunk).firstSentMicros);
+        }
+      }
+    }
+    return sinceMicros;
   }
 
   /** Returns when {@link #onTimer} is due, or {@link Long#MAX_VALUE}. */
