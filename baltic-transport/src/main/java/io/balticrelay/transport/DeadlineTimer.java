@@ -11,16 +11,19 @@ final class DeadlineTimer {
   static final long NEVER = Long.MAX_VALUE;
 
   private final Network network;
+  private final StallMeter stalls;
   private final Runnable task;
   private Scheduler.@Nullable Timer timer;
   private long timerMicros = NEVER;
 
-  DeadlineTimer(Network network, Runnable task) {
+  DeadlineTimer(Network network, StallMeter stalls, Runnable task) {
     this.network = network;
+    this.stalls = stalls;
     this.task = task;
   }
 
   void setDeadline(long deadlineMicros, long nowMicros) {
+    stalls.recordLateness(nowMicros - timerMicros, nowMicros);
     if (deadlineMicros < timerMicros || deadlineMicros - timerMicros > timerMicros - nowMicros) {
       cancel();
       if (deadlineMicros != NEVER) {
@@ -39,6 +42,8 @@ final class DeadlineTimer {
   }
 
   private void runTask() {
+    long nowMicros = network.getTimeMicros();
+    stalls.recordLateness(nowMicros - timerMicros, nowMicros);
     timer = null;
     timerMicros = NEVER;
     task.run();

@@ -94,7 +94,7 @@ public final class PacedConnection extends UplinkScheduler.Flow implements Conne
     this.localId = localId;
     peer = expectedPeer;
     startMicros = getTimeMicros();
-    timer = new DeadlineTimer(transport.network, this::onTimer);
+    timer = new DeadlineTimer(transport.network, transport.stalls, this::onTimer);
     paths = new PathSet(transport, udpSocket);
     handshake = new Handshake(paths, transport.security, localId);
     receiver = new ReliableReceiver(transport.downlink, transport.frameDecoder, this::deliverFrame);

@@ -39,6 +39,9 @@ public abstract class PacedTransport implements Transport {
    */
   private static final long ACKNOWLEDGEMENT_TIMEOUT_MICROS = 22_000_000;
 
+  /** For this long after a stall, gaps may be packets that a full socket buffer has dropped. */
+  private static final long STALL_LOSS_MICROS = 2_000_000;
+
   private static final long COOKIE_PERIOD_MICROS = 30_000_000;
 
   /** Exceeds the longest backoff with which an earlier release dials a contact. */
@@ -48,9 +51,10 @@ public abstract class PacedTransport implements Transport {
   final Security security;
   final Function<ByteBuffer, Frame> frameDecoder;
   final ConnectionTable connections = new ConnectionTable();
+  final StallMeter stalls = new StallMeter();
   final Downlink downlink = new Downlink();
-  final UplinkEstimator uplink = new UplinkEstimator(connections.getAll());
-  private final UplinkProbe uplinkProbe = new UplinkProbe(connections.getAll());
+  final UplinkEstimator uplink = new UplinkEstimator(connections.getAll(), stalls);
+  private final UplinkProbe uplinkProbe = new UplinkProbe(connections.getAll(), stalls);
   final UplinkScheduler scheduler;
   final TcpPool tcpPool;
   final BirthdayPuncher puncher = new BirthdayPuncher(this);
@@ -159,7 +163,8 @@ public abstract class PacedTransport implements Transport {
 
   @Override
   public final int takeInboundLossPercent() {
-    return InboundLoss.takePercent(connections.getAll());
+    int lossPercent = InboundLoss.takePercent(connections.getAll());
+    return stalls.hasLongStallSince(network.getTimeMicros() - STALL_LOSS_MICROS) ? 0 : lossPercent;
   }
 
   @Override

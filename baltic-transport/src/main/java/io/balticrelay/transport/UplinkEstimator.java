@@ -17,6 +17,9 @@ import java.util.List;
  * uplink's queue is a low quantile of the connections' outbound queueing delays. It is not their
  * minimum, because a path that was first measured behind a queue does not show it. While the busy
  * connections show a queue, an idle one is pinged to confirm it. Rates are IP bytes per second.
+ *
+ * <p>A shortage of CPU time also delays all connections. The recent stall of this process is
+ * therefore subtracted from the queue, and a capacity that was measured in a stall expires soon.
  */
 final class UplinkEstimator {
   private static final long SAMPLE_MICROS = 200_000;
@@ -37,9 +40,14 @@ final class UplinkEstimator {
 
   private static final long LIMIT_EXPIRY_MICROS = 1_000_000;
   private static final long CAPACITY_EXPIRY_MICROS = 60_000_000;
+  private static final long STALLED_CAPACITY_EXPIRY_MICROS = 3_000_000;
   private static final long DRAIN_CHECK_MICROS = 1_500_000;
 
+  /** A process that sends little has few timers, and so notices only some of its stalls. */
+  private static final long STALL_MEMORY_MICROS = 10_000_000;
+
   private final Collection<PacedConnection> connections;
+  private final StallMeter stalls;
   private final long[] rates = new long[RATE_SAMPLE_COUNT];
   private long sampleCount;
   private long sampleStartMicros;
@@ -47,6 +55,7 @@ final class UplinkEstimator {
   private int saturatedCount;
   private long saturatedMicros;
   private long capacity;
+  private long capacityExpiryMicros;
   private long rateLimit;
 
   /** The number of rate samples, up to all, that were taken under the current limit. */
@@ -72,8 +81,9 @@ final class UplinkEstimator {
   }
 
   /** {@code connections} is a live view. */
-  UplinkEstimator(Collection<PacedConnection> connections) {
+  UplinkEstimator(Collection<PacedConnection> connections, StallMeter stalls) {
     this.connections = connections;
+    this.stalls = stalls;
   }
 
   /** Counts bytes whose delivery no peer reports: headers, acknowledgements and relayed packets. */
@@ -179,9 +189,10 @@ final class UplinkEstimator {
       }
     }
     if (!delays.isEmpty()) {
-      sample.queueMicros =
+      long delayMicros =
           selectQuantile(
               preferredDelays.size() >= REQUIRED_CONNECTION_COUNT ? preferredDelays : delays);
+      sample.queueMicros = Math.max(0, delayMicros - stalls.getStallMicros(nowMicros));
     }
     return sample;
   }
@@ -233,6 +244,7 @@ final class UplinkEstimator {
   private void updateLimit(boolean isSaturated, long nowMicros) {
     if (isSaturated) {
       saturatedMicros = nowMicros;
+      capacityExpiryMicros = CAPACITY_EXPIRY_MICROS;
       limitedCount = rateLimit == 0 ? 1 : Math.min(limitedCount + 1, RATE_SAMPLE_COUNT);
       capacity = getAverageRate(limitedCount);
       drainStartCapacity = Math.max(drainStartCapacity, capacity);
@@ -242,8 +254,12 @@ final class UplinkEstimator {
       return;
     }
     long ageMicros = nowMicros - saturatedMicros;
+    if (ageMicros <= STALLED_CAPACITY_EXPIRY_MICROS
+        && stalls.hasLongStallSince(saturatedMicros - STALL_MEMORY_MICROS)) {
+      capacityExpiryMicros = STALLED_CAPACITY_EXPIRY_MICROS;
+    }
     capacity =
-        capacity == 0 || ageMicros > CAPACITY_EXPIRY_MICROS
+        capacity == 0 || ageMicros > capacityExpiryMicros
             ? 0
             : Math.max(capacity, getAverageRate(2));
     rateLimit =

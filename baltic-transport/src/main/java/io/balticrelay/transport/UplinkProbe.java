@@ -17,10 +17,14 @@ final class UplinkProbe {
   private static final long TRAIN_INTERVAL_MICROS = 1_500_000;
   private static final long ROUND_INTERVAL_MICROS = 600_000_000;
 
+  /** The interval after a round in which this process has stalled. */
+  private static final long STALLED_ROUND_INTERVAL_MICROS = 30_000_000;
+
   /** An overload is detected within this time. */
   private static final long PROOF_MICROS = 1_500_000;
 
   private final Collection<PacedConnection> connections;
+  private final StallMeter stalls;
   private final List<PacketTrain> trains = new ArrayList<>(0);
   private long nextMicros = Long.MIN_VALUE;
   private long bytesPerSecond;
@@ -30,8 +34,9 @@ final class UplinkProbe {
   private int connectionIndex;
 
   /** {@code connections} is a live view. */
-  UplinkProbe(Collection<PacedConnection> connections) {
+  UplinkProbe(Collection<PacedConnection> connections, StallMeter stalls) {
     this.connections = connections;
+    this.stalls = stalls;
   }
 
   /** Sends the next train if it is due. Returns the bytes a second, or 0 while they are unknown. */
@@ -45,7 +50,11 @@ final class UplinkProbe {
       bytesPerSecond = 0;
       trains.forEach(train -> bytesPerSecond = Math.max(bytesPerSecond, train.getBytesPerSecond()));
       trains.clear();
-      nextMicros = nowMicros + ROUND_INTERVAL_MICROS;
+      nextMicros =
+          nowMicros
+              + (stalls.hasLongStallSince(nowMicros - TRAIN_COUNT * TRAIN_INTERVAL_MICROS)
+                  ? STALLED_ROUND_INTERVAL_MICROS
+                  : ROUND_INTERVAL_MICROS);
     } else if (nowMicros >= nextMicros) {
       PacedConnection connection = selectConnection();
       if (connection != null) {

@@ -116,6 +116,11 @@ public final class SimulatedDevice {
     getStore().damageLog(context.directory().getChannelId(channel), damageRandom);
   }
 
+  /** Keeps the process from running for {@code durationMicros}, as a shortage of CPU time does. */
+  public void stallProcess(long durationMicros) {
+    getProcess().throttleUntil(context.getTimeMicros() + durationMicros);
+  }
+
   public SimulatedDisk getDisk() {
     return storage.getDisk();
   }

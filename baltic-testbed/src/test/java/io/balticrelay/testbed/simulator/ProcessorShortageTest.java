@@ -1,0 +1,65 @@
+package io.balticrelay.testbed.simulator;
+
+import static io.balticrelay.testbed.simulator.Simulations.CREW;
+import static io.balticrelay.testbed.simulator.Simulations.addLaptops;
+import static io.balticrelay.testbed.simulator.Simulations.createSimulation;
+import static io.balticrelay.testbed.simulator.Simulations.finishCleanly;
+import static io.balticrelay.testbed.simulator.Simulations.getCrewStatus;
+import static io.balticrelay.testbed.simulator.Simulations.runUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.balticrelay.protocol.overlay.NatType;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** All members share a machine that has too few cores for 20 s. No access link is ever full. */
+class ProcessorShortageTest {
+  private static final int POSTS_PER_SECOND = 60;
+  private static final int MEAN_STALL_MILLIS = 150;
+
+  /** A fifth of the phones' uplink, and a tenth of the laptops'. */
+  private static final long MIN_CAPACITY_BYTES_PER_SECOND = 250_000;
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void deliveryRecoversAndNoUplinkStaysUnderestimated(int seed) {
+    Scenario scenario = new Scenario("shortage", seed, 40);
+    scenario.addLaptop(NatType.PUBLIC, CREW);
+    List<Integer> laptops = addLaptops(scenario, 10, CREW);
+    laptops.forEach(laptop -> scenario.addPhone(NatType.CONE, CREW));
+    scenario.addPosts(0, 30, POSTS_PER_SECOND, laptops, CREW);
+    try (Simulation simulation = createSimulation(scenario)) {
+      stallAllProcesses(simulation, 2_000, 22_000, new Random(seed));
+      runUntil(simulation, 30);
+
+      for (int index = 0; index < simulation.getDevices().size(); index++) {
+        long capacity =
+            simulation.getDevice(index).getTransport().getUplinkStatus().capacityBytesPerSecond();
+        assertThat(capacity == 0 ? Long.MAX_VALUE : capacity)
+            .as("the uplink capacity of d%d", index)
+            .isGreaterThan(MIN_CAPACITY_BYTES_PER_SECOND);
+        assertThat(getCrewStatus(simulation, index).messageCount())
+            .isGreaterThan(29 * POSTS_PER_SECOND);
+      }
+      finishCleanly(simulation);
+    }
+  }
+
+  /** Lets each process run for 5 to 25 ms between stalls of exponentially distributed length. */
+  private static void stallAllProcesses(
+      Simulation simulation, long fromMillis, long toMillis, Random random) {
+    long[] nextStallMillis = new long[simulation.getDevices().size()];
+    for (long nowMillis = fromMillis; nowMillis < toMillis; nowMillis += 5) {
+      simulation.runUntil(1_000 * nowMillis);
+      for (int index = 0; index < nextStallMillis.length; index++) {
+        if (nowMillis >= nextStallMillis[index]) {
+          long stallMillis = (long) (MEAN_STALL_MILLIS * random.nextExponential());
+          simulation.getDevice(index).stallProcess(1_000 * stallMillis);
+          nextStallMillis[index] = nowMillis + stallMillis + random.nextInt(5, 25);
+        }
+      }
+    }
+  }
+}
