@@ -7,7 +7,6 @@ import io.balticrelay.protocol.channel.NodeContext;
 import io.balticrelay.protocol.context.Alarm;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.link.Backoff;
-import io.balticrelay.protocol.overlay.CongestionLevel;
 import io.balticrelay.protocol.overlay.Overlay;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -345,7 +344,7 @@ final class SpanningTree implements EagerPeerPolicy {
         && !edge.peer.isEager()
         && isLastResort(sent)
         && !route.path().isEmpty()
-        && (route.isFull() || isCongested())
+        && (route.isFull() || context.getOverlay().isLastResort())
         && sent.isFull() == route.isFull()
         && sent.root().equals(route.root())) {
       return;
@@ -386,11 +385,7 @@ final class SpanningTree implements EagerPeerPolicy {
   private int getForwardingCost() {
     return (context.isLaptop() ? 0 : PHONE_COST)
         + (channel.isCaughtUp() ? 0 : CATCHING_UP_COST)
-        + (isCongested() ? LAST_RESORT_COST : 0);
-  }
-
-  private boolean isCongested() {
-    return context.getOverlay().getCongestionLevel() != CongestionLevel.NORMAL;
+        + (context.getOverlay().isLastResort() ? LAST_RESORT_COST : 0);
   }
 
   private int getLinkCost(Edge edge) {

@@ -54,6 +54,7 @@ final class ActiveLink implements Neighbor {
   int peerRequestMillis = FailureDetector.MIN_INTERVAL_MILLIS;
   int idleTickCount;
   long sentRootsHash;
+  final BeaconFilter beaconFilter = new BeaconFilter();
   boolean isHeartbeatDue = true;
   boolean isInHeartbeatRound;
 

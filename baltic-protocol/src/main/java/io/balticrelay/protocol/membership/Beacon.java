@@ -43,6 +43,11 @@ public record Beacon(
     this(scope, anchor, counter, token, distance, isDiscoveryComplete, certificate, List.of());
   }
 
+  Beacon withoutCertificate() {
+    return new Beacon(
+        scope, anchor, counter, token, distance, isDiscoveryComplete, null, silentContacts);
+  }
+
   static Beacon fromProto(MembershipSchema.Beacon fields) {
     return new Beacon(
         new ChannelId(fields.getScope()),

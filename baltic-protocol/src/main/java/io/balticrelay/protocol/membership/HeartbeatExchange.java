@@ -227,6 +227,8 @@ final class HeartbeatExchange {
       // Neither end of an idle link takes its counters from the other.
       if (isIdle(link) && kind == Heartbeat.Kind.UNSOLICITED && rootsHash == link.sentRootsHash) {
         beacons = List.of();
+      } else {
+        beacons = link.beaconFilter.selectBeacons(beacons, link, election);
       }
       link.sentRootsHash = rootsHash;
     }

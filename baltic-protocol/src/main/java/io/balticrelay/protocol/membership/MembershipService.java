@@ -388,6 +388,11 @@ public final class MembershipService implements Membership, Overlay {
   }
 
   @Override
+  public boolean isLastResort() {
+    return election.isLastResort();
+  }
+
+  @Override
   public UplinkStatus getUplinkStatus() {
     return self.getTransport().getUplinkStatus();
   }

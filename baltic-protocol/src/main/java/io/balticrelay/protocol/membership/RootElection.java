@@ -391,6 +391,20 @@ final class RootElection {
     return 2 * unsuitability + (isJoiner ? 1 : 0);
   }
 
+  /** Returns true for a phone, and for a laptop that has lately been overloaded. */
+  boolean mayHaveSlowUplink() {
+    return !self.getDescriptor().isLaptop() || getTimeMillis() < demotedUntilMillis;
+  }
+
+  /**
+   * Returns whether routes should avoid this member. With many channels that outlasts an overload,
+   * since advertising the recovery in each channel would congest the uplink again.
+   */
+  boolean isLastResort() {
+    return self.getCongestion().isCongested()
+        || (elections.size() > Scopes.MANY_SCOPE_COUNT && getTimeMillis() < demotedUntilMillis);
+  }
+
   private boolean isOverdue(Election election, int marginMillis) {
     return getTimeMillis() - election.advanceMillis > election.refreshMillis + marginMillis;
   }
@@ -558,7 +572,7 @@ final class RootElection {
     PeerDescriptor own = self.getDescriptor();
     long hopDistance =
         (own.isLaptop() ? 1L : PHONE_DISTANCE)
-            + (own.isSymmetric() || self.getCongestion().isCongested() ? UNRELIABLE_DISTANCE : 0);
+            + (own.isSymmetric() || isLastResort() ? UNRELIABLE_DISTANCE : 0);
     return (int)
         Math.min(
             Beacon.MAX_DISTANCE, getPeerDistance(election.scope, election.nextHop) + hopDistance);

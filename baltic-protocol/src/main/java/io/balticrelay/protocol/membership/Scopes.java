@@ -7,6 +7,9 @@ import java.util.List;
 
 /** The overlays that a member keeps connected: one for each carried channel, and the membership. */
 final class Scopes {
+  /** Beyond this, a beacon or a route for each scope takes more than a packet on each link. */
+  static final int MANY_SCOPE_COUNT = 32;
+
   /** The pseudo-channel that every member carries. */
   static final ChannelId MEMBERSHIP = new ChannelId(0);
 

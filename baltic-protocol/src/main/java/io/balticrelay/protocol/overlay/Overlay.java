@@ -62,6 +62,11 @@ public interface Overlay {
   /** Returns the state of this device's access link. */
   CongestionLevel getCongestionLevel();
 
+  /** Returns whether routes should pass this device only if no other one is available. */
+  default boolean isLastResort() {
+    return getCongestionLevel() != CongestionLevel.NORMAL;
+  }
+
   /**
    * Sets the channels whose logs this member holds without carrying them. Each component of their
    * carriers opens one short-lived link to it.

@@ -1,0 +1,16 @@
+# Beacons of 512 channels filled an uplink of 250 kbit/s
+
+Found by a tester, a model: `network/many_channels_slow_uplink`. After 70 s the phone had fetched nothing, and its post was not saved.
+
+**Cause.** Each heartbeat had a beacon for each shared channel, with a certificate until the peer showed the same root. Each start and end of
+the resulting congestion also changed the member's distance and route in every channel, which filled the uplink again.
+
+**Fix.** Above 32 shared scopes, a phone or a lately overloaded laptop omits the unchanged beacons that its peer does not depend on (`BeaconFilter`):
+a peer that is no farther from the root gets the counters from another neighbor. The directories' beacons are always sent. A member with that many
+scopes stays the last resort for routes for the ten minutes in which an overload already keeps it from being a root. The format is unchanged.
+
+**Cost.** Such a member forwards less for ten minutes after an overload. A peer that loses its next hop gets counters only after it has reported a longer distance.
+
+**Limit.** A slow member that is a peer's only route to the roots still sends it every beacon.
+
+**Test.** `ManyChannelsTest`. On real processes the script's exchange takes 23 s (one run).
