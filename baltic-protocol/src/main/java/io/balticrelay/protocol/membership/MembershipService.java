@@ -367,6 +367,11 @@ public final class MembershipService implements Membership, Overlay {
   }
 
   @Override
+  public boolean isDiscoveryOverdue(ChannelId channel) {
+    return partitionRepair.isDiscoveryOverdue(channel);
+  }
+
+  @Override
   public boolean hasUnlinkedCarrier(ChannelId channel) {
     return passiveView.listEntries(channel).stream()
         .anyMatch(entry -> entry.origin() == LinkOrigin.NEIGHBOR_VIEW);

@@ -61,6 +61,12 @@ final class PartitionRepair {
    */
   private static final int MAX_DISCOVERY_MILLIS = 20_000;
 
+  /**
+   * A member without a link in a channel relies for this long on a directory's reply that names no
+   * other carrier. That is two refreshes, and less than the 30 s in which it must find a carrier.
+   */
+  private static final int MAX_UNCONFIRMED_MILLIS = 25_000;
+
   /** An entry that has failed this often no longer delays discovery, although attempts continue. */
   private static final int MAX_FAILURE_COUNT = 2;
 
@@ -108,12 +114,19 @@ final class PartitionRepair {
     boolean hadLink;
     boolean isComplete;
 
+    /** The last start, link, or conclusive reply whose entries were all linked. */
+    long confirmedMillis;
+
+    boolean isOverdue;
+
     Discovery(long nowMillis) {
       startMillis = nowMillis;
+      confirmedMillis = nowMillis;
     }
 
     void restart(long nowMillis) {
       startMillis = nowMillis;
+      confirmedMillis = nowMillis;
       hadLink = false;
       isComplete = false;
       failureCounts.clear();
@@ -232,10 +245,16 @@ final class PartitionRepair {
             && !(scope.isDerivedScope() && discovery.hadLink && !activeView.hasAliveLink(scope)));
   }
 
+  /** Returns whether no link and no directory has lately shown who carries {@code channel}. */
+  boolean isDiscoveryOverdue(ChannelId channel) {
+    Discovery discovery = discoveries.get(channel);
+    return discovery != null && discovery.isOverdue;
+  }
+
   /** Records that nobody else is left to find in {@code channel}. */
   void completeDiscovery(ChannelId channel) {
     Discovery discovery = discoveries.get(channel);
-    if (discovery != null && !discovery.isComplete) {
+    if (discovery != null && !discovery.isComplete && !discovery.isOverdue) {
       discovery.isComplete = true;
       completionListener.accept(channel);
     }
@@ -378,6 +397,11 @@ final class PartitionRepair {
             discovery.restart(nowMillis);
           }
           discovery.hadLink = hasLink;
+          if (hasLink || channel.isDerivedScope()) {
+            discovery.confirmedMillis = nowMillis;
+          }
+          discovery.isOverdue = nowMillis - discovery.confirmedMillis > MAX_UNCONFIRMED_MILLIS;
+          discovery.isComplete &= !discovery.isOverdue;
           if (nowMillis - discovery.startMillis > MAX_DISCOVERY_MILLIS) {
             completeDiscovery(channel);
           }
@@ -595,6 +619,7 @@ final class PartitionRepair {
         registration.isConcluded =
             reply.isConclusive() && (outcome == Outcome.LINKED || outcome == Outcome.UNREACHABLE);
         if (outcome == Outcome.LINKED || outcome == Outcome.VISITED) {
+          discovery.confirmedMillis = reply.isConclusive() ? nowMillis : discovery.confirmedMillis;
           registration.attemptCount = 0;
           registration.dueMillis = registration.isConcluded ? refreshMillis : retryMillis;
         }

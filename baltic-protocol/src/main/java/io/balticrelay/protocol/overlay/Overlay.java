@@ -26,6 +26,14 @@ public interface Overlay {
   boolean isSettled(ChannelId channel);
 
   /**
+   * Returns whether this member has long had no link in {@code channel}, and the directories are
+   * silent or name a carrier that it cannot reach. The channel is then not settled either.
+   */
+  default boolean isDiscoveryOverdue(ChannelId channel) {
+    return false;
+  }
+
+  /**
    * Returns whether a neighbor is linked to a carrier of {@code channel} that this member is not.
    */
   boolean hasUnlinkedCarrier(ChannelId channel);
