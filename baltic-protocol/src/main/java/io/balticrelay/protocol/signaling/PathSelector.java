@@ -118,8 +118,12 @@ public final class PathSelector {
     if (remote.localAddresses().stream().anyMatch(this::isOnLink) && !isOtherSite(remote)) {
       return true;
     }
-    return !remote.localAddresses().stream().allMatch(PathSelector::isIpv4)
-        && !getLocalAddresses().stream().allMatch(PathSelector::isIpv4);
+    return hasRoutableIpv6(remote.localAddresses()) && hasRoutableIpv6(getLocalAddresses());
+  }
+
+  private static boolean hasRoutableIpv6(List<InetSocketAddress> addresses) {
+    return addresses.stream()
+        .anyMatch(address -> !isIpv4(address) && !address.getAddress().isLinkLocalAddress());
   }
 
   /** Returns this end's paths through {@code relay}: the one in use, or else all that are known. */

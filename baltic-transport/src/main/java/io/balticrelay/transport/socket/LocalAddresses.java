@@ -96,7 +96,7 @@ public final class LocalAddresses {
     for (InetSocketAddress local : getAddresses()) {
       InetAddress host = local.getAddress();
       if ((host instanceof Inet4Address) == (address instanceof Inet4Address)
-          && (!host.isLoopbackAddress() || local.equals(bound))) {
+          && (!(host.isLoopbackAddress() || isLinkLocalIpv6(host)) || local.equals(bound))) {
         return true;
       }
     }
@@ -112,20 +112,25 @@ public final class LocalAddresses {
     List<InterfaceAddress> bridgePrefixes = new ArrayList<>();
     List<InterfaceAddress> linkLocalPrefixes = new ArrayList<>();
     List<InterfaceAddress> bridgeLinkLocalPrefixes = new ArrayList<>();
+    List<InterfaceAddress> lanLinkLocalPrefixes = new ArrayList<>();
     try {
       Enumeration<NetworkInterface> devices = NetworkInterface.getNetworkInterfaces();
       while (devices != null && devices.hasMoreElements()) {
         NetworkInterface device = devices.nextElement();
         boolean isBridge = isBridge(device.getName());
-        readInterface(
-            device,
-            isBridge ? bridgePrefixes : prefixes,
-            isBridge ? bridgeLinkLocalPrefixes : linkLocalPrefixes);
+        if (isBridge) {
+          readInterface(device, bridgePrefixes, bridgeLinkLocalPrefixes);
+        } else {
+          readInterface(
+              device, prefixes, isLinkLocalLan(device) ? lanLinkLocalPrefixes : linkLocalPrefixes);
+        }
       }
     } catch (SocketException e) {
       LoggerFactory.getLogger(LocalAddresses.class).debug("Cannot list all interfaces", e);
     }
-    // Only a device without another address names a link-local one to its peers.
+    // A link-local address is named to peers only if its LAN or the device has no other.
+    prefixes.addAll(lanLinkLocalPrefixes);
+    linkLocalPrefixes.addAll(0, lanLinkLocalPrefixes);
     if (prefixes.isEmpty() && !linkLocalPrefixes.isEmpty()) {
       prefixes.add(linkLocalPrefixes.get(0));
     }
@@ -146,12 +151,25 @@ public final class LocalAddresses {
       InetAddress host = prefix.getAddress();
       boolean isIpv4 = host instanceof Inet4Address;
       if (!host.isLoopbackAddress() && device.isUp()) {
-        List<InterfaceAddress> list =
-            isIpv4 || !host.isLinkLocalAddress() ? target : linkLocalTarget;
+        List<InterfaceAddress> list = isLinkLocalIpv6(host) ? linkLocalTarget : target;
         // IPv4 first: a device often has many IPv6 addresses.
         list.add(isIpv4 ? 0 : list.size(), prefix);
       }
     }
+  }
+
+  /** Returns whether {@code device} is on a LAN that has assigned it no address. */
+  private static boolean isLinkLocalLan(NetworkInterface device) throws SocketException {
+    for (InterfaceAddress prefix : device.getInterfaceAddresses()) {
+      if (!isLinkLocalIpv6(prefix.getAddress())) {
+        return false;
+      }
+    }
+    return device.supportsMulticast() && !device.isPointToPoint();
+  }
+
+  private static boolean isLinkLocalIpv6(InetAddress host) {
+    return host instanceof Inet6Address && host.isLinkLocalAddress();
   }
 
   private static boolean isBridge(String name) {
