@@ -15,6 +15,7 @@ import io.balticrelay.protocol.port.Counter;
 import io.balticrelay.protocol.reconciliation.Statement;
 import io.balticrelay.protocol.reconciliation.StatementSet;
 import io.balticrelay.protocol.retention.LogPruner;
+import io.balticrelay.protocol.retention.RetentionPolicy;
 import io.balticrelay.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -493,7 +494,7 @@ public final class ChannelTable implements LogPruner.Host {
     ChannelLog log = context.getStore().openLog(id);
     boolean isEmpty = log.getMessageCount() == 0 && log.getDamagedFeedLengths().isEmpty();
     context.getStore().closeLog(id);
-    if (isEmpty && !mayHavePrivateStatements(id)) {
+    if (isEmpty && !mayHaveRequiredStatements(id)) {
       shares.removeChannel(id);
       archivedBytes.remove(id);
       archiveHolders.removeChannel(id);
@@ -504,17 +505,23 @@ public final class ChannelTable implements LogPruner.Host {
 
   private void addArchive(ChannelId id) {
     long logBytes = context.getStore().getLogBytes(id);
-    if (logBytes > 0 || mayHavePrivateStatements(id)) {
+    if (logBytes > 0 || mayHaveRequiredStatements(id)) {
       archivedBytes.put(id, logBytes);
     }
   }
 
-  /** An empty log may have the only copy of a removal or a key. Returns true after a read error. */
-  private boolean mayHavePrivateStatements(ChannelId id) {
+  /**
+   * An empty log may have the only copy of a removal, of a key, or of a retention policy and the
+   * floors that it has caused. Returns true after a read error.
+   */
+  private boolean mayHaveRequiredStatements(ChannelId id) {
     List<Statement> statements = new ArrayList<>();
     return !context.tryStoreOperation(
             () -> statements.addAll(new StatementSet(id, context).getItems(0, -1)))
-        || statements.stream().anyMatch(Statement::isPrivate);
+        || statements.stream()
+            .anyMatch(
+                statement ->
+                    statement.isPrivate() || RetentionPolicy.fromStatement(statement) != null);
   }
 
   @Override

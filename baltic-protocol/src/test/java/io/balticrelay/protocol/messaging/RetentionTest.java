@@ -91,7 +91,7 @@ class RetentionTest extends RetentionFleet {
     fleet.advanceTime(DAY_MILLIS / 2);
 
     assertThat(author.getLog().getMessageCount()).isZero();
-    assertThat(author.archivedChannels).isEmpty();
+    assertThat(author.archivedChannels).as("it supplies the floors").containsExactly(CHANNEL);
   }
 
   @Test
