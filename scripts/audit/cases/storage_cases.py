@@ -128,7 +128,7 @@ def check_header_damage_in_both_files(fleet: Fleet) -> str:
         is_same_prefix = {m["id"] for m in old_messages[:offset]} == {m["id"] for m in messages[:offset]}
         for query, is_valid in (
             (f"cursor={old_message['cursor']}", is_same_prefix),
-            (f"after={offset}&after_id={old_message['id']}", messages[offset - 1]["id"] == old_message["id"]),
+            (f"after={offset}&after_id={old_message['id']}", is_same_prefix and messages[offset - 1]["id"] == old_message["id"]),
         ):
             error = read_stream(node, CHANNEL, query).get("error")
             require_condition(error == (None if is_valid else "410 offset_mismatch"), f"{query} gave {error}")

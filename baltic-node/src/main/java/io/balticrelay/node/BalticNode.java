@@ -200,15 +200,14 @@ public final class BalticNode implements AutoCloseable {
   }
 
   /**
-   * Like {@link #subscribe(String, Cursor)}, but checks only that the message at {@code
-   * afterOffset} is {@code afterId}.
+   * Like {@link #subscribe(String, Cursor)}, for a reader that has had the message {@code afterId}
+   * at {@code afterOffset}. The device compares the earlier messages with its own record of what it
+   * has served. That may refuse a reader of a refetched store needlessly, and may miss the restore
+   * of the whole data directory.
    */
   public Subscription subscribe(String channel, long afterOffset, MessageId afterId) {
     Objects.requireNonNull(afterId, "afterId");
-    return engine.subscriptions.resumeSubscription(
-        channel,
-        afterOffset,
-        reader -> reader.hasMessage(afterOffset, afterId.author(), afterId.postId()));
+    return engine.subscriptions.resumeAfterMessage(channel, afterOffset, afterId);
   }
 
   /**

@@ -14,6 +14,7 @@ final class ChannelSource implements MessageSource {
   private final String name;
   private final Supplier<ChannelReader> readerSupplier;
   private final MessageFactory messageFactory;
+  private final ServedOffsets servedOffsets;
   private final Consumer<ChannelReader> startCheck;
 
   /** The offset that has passed the start check, or -1. Its cursor has no prefix hash. */
@@ -32,10 +33,12 @@ final class ChannelSource implements MessageSource {
       String name,
       Supplier<ChannelReader> readerSupplier,
       MessageFactory messageFactory,
+      ServedOffsets servedOffsets,
       Consumer<ChannelReader> startCheck) {
     this.name = name;
     this.readerSupplier = readerSupplier;
     this.messageFactory = messageFactory;
+    this.servedOffsets = servedOffsets;
     this.startCheck = startCheck;
   }
 
@@ -90,6 +93,7 @@ final class ChannelSource implements MessageSource {
         throw MessageSource.createPrunedException(
             cursor, new Cursor(afterOffset, reader.getPrefixHash(afterOffset)).markGap());
       }
+      servedOffsets.recordMessages(name, stored);
       for (StoredMessage message : stored) {
         if (!messageFactory.addMessage(messages, name, message)) {
           return new Batch(messages, end, Remainder.NONE);

@@ -12,9 +12,14 @@ final class MessageFactory {
   private final Predicate<MemberId> isRevoked;
   private final AuthorNames authorNames;
   private final PrivateChannels privateChannels;
+  private final ServedOffsets servedOffsets;
 
   MessageFactory(
-      Predicate<MemberId> isRevoked, AuthorNames authorNames, PrivateChannels privateChannels) {
+      Predicate<MemberId> isRevoked,
+      AuthorNames authorNames,
+      PrivateChannels privateChannels,
+      ServedOffsets servedOffsets) {
+    this.servedOffsets = servedOffsets;
     this.privateChannels = privateChannels;
     this.authorNames = authorNames;
     this.isRevoked = isRevoked;
@@ -34,6 +39,7 @@ final class MessageFactory {
     Plaintext plaintext = privateChannels.openMessage(channel, stored);
     ByteBuffer payload = plaintext.payload();
     if (payload != null) {
+      servedOffsets.recordOffset(channel, stored.offset());
       output.add(createMessage(channel, stored, cursor, payload));
     }
     return !plaintext.isPending();

@@ -187,7 +187,9 @@ final class NodeEngine {
             .syncUninterruptibly()
             .getNow();
     posts = new PostTracker(this);
-    messageFactory = new MessageFactory(revocations::isRevoked, authorNames, privateChannels);
+    ServedOffsets servedOffsets = new ServedOffsets(settings.dataDirectory);
+    messageFactory =
+        new MessageFactory(revocations::isRevoked, authorNames, privateChannels, servedOffsets);
     releases = new Releases(protocol.getMessaging(), calls);
     deviceStream =
         new DeviceStream(
@@ -199,7 +201,13 @@ final class NodeEngine {
             random);
     subscriptions =
         new Subscriptions(
-            store, diskReads, futures, followedChannels, deviceStream, messageFactory);
+            store,
+            diskReads,
+            futures,
+            followedChannels,
+            deviceStream,
+            messageFactory,
+            servedOffsets);
     contactResolver =
         new ContactResolver(
             configuredContacts, protocol.getMembership(), scheduler, runtime.getDiskExecutor());

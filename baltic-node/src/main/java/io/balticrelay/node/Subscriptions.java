@@ -23,6 +23,7 @@ final class Subscriptions {
   private final FollowedChannels followedChannels;
   private final DeviceStream deviceStream;
   private final MessageFactory messageFactory;
+  private final ServedOffsets servedOffsets;
   private final Map<ChannelId, Set<Subscription>> byChannel = new ConcurrentHashMap<>();
   private final Set<Subscription> deviceSubscriptions = ConcurrentHashMap.newKeySet();
   private final AtomicBoolean isMergeScheduled = new AtomicBoolean();
@@ -34,7 +35,9 @@ final class Subscriptions {
       ApplicationFutures futures,
       FollowedChannels followedChannels,
       DeviceStream deviceStream,
-      MessageFactory messageFactory) {
+      MessageFactory messageFactory,
+      ServedOffsets servedOffsets) {
+    this.servedOffsets = servedOffsets;
     this.store = store;
     this.diskReads = diskReads;
     this.futures = futures;
@@ -46,6 +49,18 @@ final class Subscriptions {
   Subscription subscribeAll(Cursor cursor) {
     checkOffset(cursor.offset());
     return openSubscription(deviceSubscriptions, deviceStream.createSource(), cursor);
+  }
+
+  /** Opens a subscription for a reader that was served {@code afterId} at {@code afterOffset}. */
+  Subscription resumeAfterMessage(String channelName, long afterOffset, MessageId afterId) {
+    checkOffset(afterOffset);
+    String name = followedChannels.resolveFollowedName(channelName);
+    return resumeSubscription(
+        channelName,
+        afterOffset,
+        reader ->
+            reader.hasMessage(afterOffset, afterId.author(), afterId.postId())
+                && servedOffsets.isPrefixUnchanged(name, reader, afterOffset, afterId));
   }
 
   /**
@@ -80,7 +95,8 @@ final class Subscriptions {
         };
     return openSubscription(
         getSubscriptions(channel),
-        new ChannelSource(name, () -> store.getReader(channel), messageFactory, startCheck),
+        new ChannelSource(
+            name, () -> store.getReader(channel), messageFactory, servedOffsets, startCheck),
         start);
   }
 

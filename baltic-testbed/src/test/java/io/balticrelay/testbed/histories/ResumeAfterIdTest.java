@@ -1,0 +1,116 @@
+package io.balticrelay.testbed.histories;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.balticrelay.node.BalticException;
+import io.balticrelay.node.ChannelOptions;
+import io.balticrelay.node.Cursor;
+import io.balticrelay.node.Message;
+import io.balticrelay.node.Subscription;
+import io.balticrelay.protocol.channel.FetchPriority;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A reader resumes with an offset and an id. Each author holds only its own post. */
+class ResumeAfterIdTest {
+  private static final String CHANNEL = "jobs";
+  private static final int AUTHOR_COUNT = 3;
+
+  private World world;
+  private Device reader;
+  private Message second;
+
+  @BeforeEach
+  void readTwoPosts(@TempDir Path directory) throws IOException {
+    world = new World(new Random(1), World.CONTACT_COUNT + AUTHOR_COUNT, directory, null);
+    for (int index = 0; index < World.CONTACT_COUNT + AUTHOR_COUNT; index++) {
+      world.devices.add(new Device(world, index));
+    }
+    reader = world.devices.get(0);
+    reader.startProcess(true);
+    world.awaitResult(reader.getNode().followChannel(CHANNEL));
+    reader.closeProcess();
+    Device.copyTree(reader.directory, world.directory.resolve("backup"));
+    fetchPosts(0, 1);
+    second = readMessages(reader.getNode().subscribe(CHANNEL, Cursor.START)).get(1);
+    reader.closeProcess();
+  }
+
+  @AfterEach
+  void releaseDevices() {
+    world.devices.forEach(Device::releaseProcess);
+    world.engine.close();
+  }
+
+  @Test
+  void refusesSameMessageAfterOtherMessagesOfRefetchedStore() throws IOException {
+    reader.replaceStore(false);
+    fetchPosts(2, 1, 0);
+    List<Message> refetched = readMessages(reader.getNode().subscribe(CHANNEL, Cursor.START));
+    assertThat(refetched.get(1).id()).isEqualTo(second.id());
+
+    assertRefusal();
+    reader.closeProcess();
+    reader.startProcess(true);
+    assertRefusal();
+    assertThat(resumeAfter(refetched.get(0))).hasSize(2);
+  }
+
+  @Test
+  void refusesOffsetThatRestoredDirectoryHasNotServed() throws IOException {
+    Device.copyTree(world.directory.resolve("backup"), reader.directory);
+    fetchPosts(2, 1, 0);
+
+    assertRefusal();
+  }
+
+  @Test
+  void acceptsSameMessagesInRefetchedStore() throws IOException {
+    reader.replaceStore(false);
+    fetchPosts(0, 1, 2);
+
+    assertThat(resumeAfter(second)).extracting(Message::offset).containsExactly(3L);
+  }
+
+  private void fetchPosts(int... authorIndexes) {
+    reader.bringOnline();
+    reader.application.deviceReader.stopReading();
+    for (int index : authorIndexes) {
+      Device author = world.devices.get(World.CONTACT_COUNT + index);
+      author.startProcess(true);
+      world.awaitResult(
+          author
+              .getNode()
+              .followChannel(CHANNEL, ChannelOptions.DEFAULT.withPriority(FetchPriority.PAUSED)));
+      world.awaitResult(author.getNode().postMessage(CHANNEL, new byte[1], "key").stored());
+      author.bringOnline();
+      world.runFor(30_000);
+      author.closeProcess();
+    }
+  }
+
+  private void assertRefusal() {
+    assertThatThrownBy(() -> resumeAfter(second))
+        .isInstanceOfSatisfying(
+            BalticException.class,
+            refusal ->
+                assertThat(refusal.getReason()).isEqualTo(BalticException.Reason.OFFSET_MISMATCH));
+  }
+
+  private List<Message> resumeAfter(Message last) {
+    return readMessages(reader.getNode().subscribe(CHANNEL, last.offset(), last.id()));
+  }
+
+  private List<Message> readMessages(Subscription subscription) {
+    try (subscription) {
+      return world.awaitResult(subscription.readAvailable());
+    }
+  }
+}
