@@ -9,6 +9,7 @@ import io.balticrelay.protocol.message.MessageRange;
 import io.balticrelay.protocol.port.ChannelLog;
 import io.balticrelay.protocol.port.RangeQuery;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +28,9 @@ final class FloorServer {
   private final HoldingTimes holdingTimes;
   private final Set<ChannelPeer> waitingPeers = new HashSet<>();
 
+  /** The latest request of each waiting peer. A peer restarts its poll when a policy arrives. */
+  private final Map<ChannelPeer, FloorRequest> nextRequests = new HashMap<>();
+
   FloorServer(
       Channel channel,
       ProvisionalFloors provisionalFloors,
@@ -40,9 +44,10 @@ final class FloorServer {
   }
 
   void onRequest(ChannelPeer peer, FloorRequest request) {
-    if (request.positions().isEmpty()
-        || peer.getLink().isLiveLaneFull()
-        || !waitingPeers.add(peer)) {
+    if (request.positions().isEmpty() || peer.getLink().isLiveLaneFull()) {
+      return;
+    } else if (!waitingPeers.add(peer)) {
+      nextRequests.put(peer, request);
       return;
     }
     // Either clock may be behind, and the longer time excludes less.
@@ -61,6 +66,10 @@ final class FloorServer {
             if (answers.size() == request.positions().size()) {
               waitingPeers.remove(peer);
               peer.sendFrame(createResponse(request, new ArrayList<>(answers.values())));
+              FloorRequest next = nextRequests.remove(peer);
+              if (next != null && peer.isOpen()) {
+                onRequest(peer, next);
+              }
             }
           });
     }
