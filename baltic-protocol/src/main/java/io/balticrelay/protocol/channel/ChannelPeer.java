@@ -10,6 +10,7 @@ public final class ChannelPeer {
   private final Link link;
   private @Nullable StatusFrame status;
   private boolean isCompared;
+  private boolean hasReadFailed;
   private Consumer<Runnable> statementComparator = onCompared -> {};
   private boolean isEager;
   private boolean isOpen = true;
@@ -79,6 +80,15 @@ public final class ChannelPeer {
   /** Returns whether every head that the peer has and this device lacks has been announced. */
   public boolean isCompared() {
     return isCompared;
+  }
+
+  /** Returns whether a read of the log has failed for a request of this peer. */
+  public boolean hasReadFailed() {
+    return hasReadFailed;
+  }
+
+  public void setReadFailed(boolean hasReadFailed) {
+    this.hasReadFailed = hasReadFailed;
   }
 
   public void setCompared(boolean isCompared) {

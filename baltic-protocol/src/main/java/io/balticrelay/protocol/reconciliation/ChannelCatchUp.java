@@ -35,6 +35,7 @@ public final class ChannelCatchUp {
   private final BacklogEvidence evidence;
   private final DependencyEvidence dependencies;
   private final ForgottenDamage forgottenDamage;
+  private final CachedHeads cachedHeads;
   private final PreviewFetcher preview;
   private final SyncStateMachine state;
   private final Alarm previewAlarm;
@@ -89,6 +90,7 @@ public final class ChannelCatchUp {
     dependencies = new DependencyEvidence(channel, missingFeeds, filter, listener::isReleased);
     evidence = new BacklogEvidence(channel, missingFeeds, filter, dependencies);
     forgottenDamage = new ForgottenDamage(channel);
+    cachedHeads = new CachedHeads(channel);
     preview = new PreviewFetcher(download, scheduler, evidence);
     state =
         new SyncStateMachine(
@@ -270,6 +272,11 @@ public final class ChannelCatchUp {
     updateState();
   }
 
+  /** Reports an own {@code range} that has been signed and appended. */
+  public void recordOwnRange(VerifiedRange range) {
+    cachedHeads.addRange(range);
+  }
+
   /** Reports an eager push that ends at {@code end}, whether or not it is new. */
   public void recordPush(FeedPosition end) {
     pushTimeout.recordPush(end);
@@ -309,6 +316,7 @@ public final class ChannelCatchUp {
   /** Reports a new peer, whose comparison has begun. */
   public void addPeer(ChannelPeer peer) {
     updateState();
+    cachedHeads.informPeer(peer);
     // The other channels open next, and a preview must precede this request on the bulk lane.
     if (!channel.isCaughtUp()) {
       context.createAlarm(() -> requestSuccessors(peer)).scheduleWithin(0);
@@ -350,6 +358,7 @@ public final class ChannelCatchUp {
   /** Ends the catch-up of a channel whose peers have all been removed. */
   public void close() {
     verifier.close();
+    cachedHeads.close();
     previewAlarm.cancel();
     pushAlarm.cancel();
     scheduler.removeDownload(download);
@@ -359,6 +368,7 @@ public final class ChannelCatchUp {
   public void runMaintenance() {
     state.renewBarrier();
     evidence.runMaintenance();
+    cachedHeads.runMaintenance();
     updateState();
     // A full disk stops the download, but not the requests for evidence.
     boolean hasBacklog =
@@ -410,6 +420,7 @@ public final class ChannelCatchUp {
     if (incoming.origin() != IncomingRange.Origin.PUSH && sender.isOpen()) {
       state.onFetched(incoming);
     }
+    cachedHeads.addRange(incoming.verified());
     listener.onAppended(incoming);
     if (incoming.origin() == IncomingRange.Origin.PUSH
         && channel.getSyncState() == SyncState.BEHIND) {

@@ -245,6 +245,10 @@ final class PreviewFetcher {
 
   /** Takes an uncompressed {@code response}. Returns false if it answers no preview request. */
   boolean onResponse(ChannelPeer peer, ResponseFrame response) {
+    if (response.requestId() == CachedHeads.REQUEST_ID) {
+      response.ranges().stream().limit(1).forEach(range -> receiveRange(peer, range));
+      return true;
+    }
     for (OpenRequest request : requests) {
       if (request.peer == peer && request.frame.requestId() == response.requestId()) {
         receiveRanges(request, response);
@@ -261,10 +265,7 @@ final class PreviewFetcher {
       return;
     }
     context.addToCounter(Counter.FETCHED_MESSAGES, response.getPayloadCount());
-    for (MessageRange range : response.ranges()) {
-      download.verifier.receiveRange(
-          request.peer, range, IncomingRange.Origin.PREVIEW, null, download.onProgress);
-    }
+    response.ranges().forEach(range -> receiveRange(request.peer, range));
     if (response.isLast()) {
       requests.remove(request);
       if (request.frame.head() == null && response.retryMillis() == 0) {
@@ -278,6 +279,11 @@ final class PreviewFetcher {
       // A second copy of a large preview would only slow the first one down.
       nextPreviewMillis = context.getTimeMillis() + RETRY_MILLIS;
     }
+  }
+
+  private void receiveRange(ChannelPeer peer, MessageRange range) {
+    download.verifier.receiveRange(
+        peer, range, IncomingRange.Origin.PREVIEW, null, download.onProgress);
   }
 
   void removePeer(ChannelPeer peer) {

@@ -148,6 +148,7 @@ final class ReadJob {
         queries.addFirst(new RangeQuery(query.head(), nextSequence, query.lastSequence()));
         break;
       }
+      peer.setReadFailed(peer.hasReadFailed() || result.status() == ReadStatus.RETRY);
       statuses.add(
           switch (result.status()) {
             case OK -> ResponseFrame.Status.OK;
