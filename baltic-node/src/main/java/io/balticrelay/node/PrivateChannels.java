@@ -242,17 +242,22 @@ final class PrivateChannels implements PrivacyPolicy, AutoCloseable {
     if (knownChannels.isEmpty()) {
       return dependencies;
     }
+    List<Dependency> resolved = new ArrayList<>(dependencies.size());
+    for (Dependency dependency : dependencies) {
+      resolved.add(dependency.withChannel(resolveAlias(author, dependency.channel())));
+    }
+    return resolved;
+  }
+
+  @Override
+  public ChannelId resolveAlias(MemberId author, ChannelId alias) {
+    if (knownChannels.isEmpty()) {
+      return alias;
+    }
     if (resolvedAliases.size() > MAX_CACHED_ALIAS_COUNT) {
       resolvedAliases = new ConcurrentHashMap<>();
     }
-    List<Dependency> resolved = new ArrayList<>(dependencies.size());
-    for (Dependency dependency : dependencies) {
-      ChannelId channel =
-          resolvedAliases.computeIfAbsent(
-              new Alias(author, dependency.channel()), this::resolveAlias);
-      resolved.add(dependency.withChannel(channel));
-    }
-    return resolved;
+    return resolvedAliases.computeIfAbsent(new Alias(author, alias), this::resolveAlias);
   }
 
   private ChannelId resolveAlias(Alias alias) {

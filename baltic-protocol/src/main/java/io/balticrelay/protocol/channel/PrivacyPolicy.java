@@ -1,6 +1,7 @@
 package io.balticrelay.protocol.channel;
 
 import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.reconciliation.StatementSet;
 import java.nio.ByteBuffer;
@@ -17,6 +18,11 @@ public interface PrivacyPolicy {
 
   /** Returns the id by which this device's messages in other channels name {@code channel}. */
   ChannelId getAlias(ChannelId channel);
+
+  /** Returns the channel that {@code author} names by {@code alias}, or else {@code alias}. */
+  default ChannelId resolveAlias(MemberId author, ChannelId alias) {
+    return alias;
+  }
 
   default boolean isPrivate(ChannelId channel) {
     return false;

@@ -15,13 +15,9 @@ import io.balticrelay.protocol.channel.Link;
 import io.balticrelay.protocol.channel.NodeContext;
 import io.balticrelay.protocol.channel.StatusFrame;
 import io.balticrelay.protocol.channel.SyncState;
-import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.Dependency;
 import io.balticrelay.protocol.message.FeedPosition;
-import io.balticrelay.protocol.message.HeaderExtension;
-import io.balticrelay.protocol.message.MessageHeader;
-import io.balticrelay.protocol.message.MessageRange;
 import io.balticrelay.protocol.message.VerifiedRange;
 import io.balticrelay.protocol.reconciliation.AntiEntropy;
 import io.balticrelay.protocol.reconciliation.ChannelCatchUp;
@@ -42,10 +38,7 @@ import io.balticrelay.protocol.retention.FloorResponse;
 import io.balticrelay.protocol.sync.Digest;
 import io.balticrelay.protocol.wire.FrameTypes;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
-import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -83,6 +76,8 @@ final class ChannelSession
     antiEntropy = new AntiEntropy(channel, statements, this);
     digestExchange = new DigestExchange(channel, this);
     replication = new ChannelReplication(channel, this, shared.publisher());
+    statements.addListener(
+        statement -> shared.dependencyReporter().reportStatement(channel, statement));
   }
 
   Channel getChannel() {
@@ -329,6 +324,7 @@ final class ChannelSession
   public boolean hasWithheldOffers() {
     return digestExchange.isCatchingUp()
         || floors.hasWithheldOffers()
+        || shared.dependencyReporter().isScanPending(channel.getId())
         || replication.isAwaitingArchive();
   }
 
@@ -380,40 +376,12 @@ final class ChannelSession
     if (incoming.origin() == IncomingRange.Origin.REPAIR) {
       tree.onRepaired(sender);
     }
-    if (!end.author().equals(context.getSelf())) {
-      reportDependencies(
-          range.range(), incoming.origin() != IncomingRange.Origin.PUSH && !channel.isCaughtUp());
-    }
-  }
-
-  /** Gives each other followed channel the last saved message that {@code range} names in it. */
-  private void reportDependencies(MessageRange range, boolean isBacklog) {
-    Set<ChannelId> reportedChannels = new HashSet<>();
-    Predicate<Dependency> isUnreported =
-        dependency -> {
-          ChannelSession named = shared.sessions().get(dependency.channel());
-          return named != null
-              && named != this
-              && named.channel.getRole() == Channel.Role.FOLLOWER
-              && !reportedChannels.contains(dependency.channel())
-              && dependency.sequence() > named.channel.getFeedLength(range.author());
-        };
-    for (int index = range.posts().size() - 1; index >= 0; index--) {
-      MessageHeader header = range.posts().get(index).header();
-      if (header == null
-          || header.dependencies().isEmpty()
-          || header.dependencies().stream().noneMatch(isUnreported)) {
-        continue;
-      }
-      for (Dependency dependency : HeaderExtension.getSavedDependencies(header)) {
-        if (isUnreported.test(dependency)) {
-          reportedChannels.add(dependency.channel());
-          Objects.requireNonNull(shared.sessions().get(dependency.channel()))
-              .catchUp
-              .addSavedDependency(range.author(), dependency, isBacklog);
-        }
-      }
-    }
+    shared
+        .dependencyReporter()
+        .reportRange(
+            channel,
+            range.range(),
+            incoming.origin() != IncomingRange.Origin.PUSH && !channel.isCaughtUp());
   }
 
   @Override
@@ -443,6 +411,7 @@ final class ChannelSession
 
   @Override
   public boolean spreadOwnRange(VerifiedRange range, List<ChannelPeer> holders) {
+    catchUp.recordOwnRange(range);
     boolean hasCapacity = tree.broadcastOwnRange(range, holders);
     antiEntropy.onAppended();
     return hasCapacity;

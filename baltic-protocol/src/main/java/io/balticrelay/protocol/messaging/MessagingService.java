@@ -81,8 +81,8 @@ public final class MessagingService implements Messaging, Neighbor.Listener, Cha
             new RangeServer(context, sendScheduler),
             sendScheduler,
             new Publisher(context),
+            new DependencyReporter(context, sessions),
             this::getHoldingTimes,
-            sessions,
             listener);
     ports.store().setDamageListener(this::onLogDamaged);
     table = new ChannelTable(context, this);
@@ -110,6 +110,7 @@ public final class MessagingService implements Messaging, Neighbor.Listener, Cha
   public void followChannel(ChannelId channel) {
     if (!table.isFollowed(channel)) {
       table.followChannel(channel);
+      shared.dependencyReporter().onFollowed(channel);
       ChannelSession session = getFollowedSession(channel);
       session.getReplication().getReleases().getAuthors().forEach(session::onReleased);
       if (session.isReportedCaughtUp()) {
@@ -123,6 +124,7 @@ public final class MessagingService implements Messaging, Neighbor.Listener, Cha
     ChannelSession session = sessions.get(channel);
     if (session != null && session.getChannel().getRole() == Channel.Role.FOLLOWER) {
       table.unfollowChannel(channel);
+      shared.dependencyReporter().onUnfollowed(channel);
       session.setDigest(null);
       session.getCatchUp().setPriority(FetchPriority.NORMAL);
     }
@@ -411,6 +413,7 @@ public final class MessagingService implements Messaging, Neighbor.Listener, Cha
     context.getNetworkClock().detectStep();
     shared.fetchScheduler().runMaintenance();
     sessions.values().forEach(ChannelSession::runMaintenance);
+    shared.dependencyReporter().runMaintenance();
     table.runMaintenance();
     pruner.runMaintenance();
     shared.publisher().runMaintenance();

@@ -7,7 +7,6 @@ import io.balticrelay.protocol.reconciliation.RangeServer;
 import io.balticrelay.protocol.replication.Publisher;
 import io.balticrelay.protocol.retention.HoldingTimes;
 import io.balticrelay.protocol.uplink.SendScheduler;
-import java.util.Map;
 import java.util.function.Function;
 
 /** The parts of the data plane that span a device's channels. */
@@ -17,6 +16,6 @@ record SharedServices(
     RangeServer rangeServer,
     SendScheduler sendScheduler,
     Publisher publisher,
+    DependencyReporter dependencyReporter,
     Function<ChannelId, HoldingTimes> holdingTimes,
-    Map<ChannelId, ChannelSession> sessions,
     Messaging.Listener listener) {}

@@ -19,6 +19,7 @@ import java.util.function.BiPredicate;
  */
 final class DependencyEvidence {
   private static final String STATE_KEY = "dependency-evidence";
+  private static final String FORGOTTEN_KEY = "forgotten-dependencies";
   private static final int MAX_AUTHOR_COUNT = 16_384;
 
   /** The time for which the dependency of a live message may be in flight. */
@@ -34,7 +35,12 @@ final class DependencyEvidence {
   private final StateStore state;
   private final Map<MemberId, Candidate> candidates = new LinkedHashMap<>();
   private final Map<MemberId, Dependency> dependencies = new LinkedHashMap<>();
+
+  /** The evidence that an operator has erased. Later headers and statements may repeat it. */
+  private final Map<MemberId, Dependency> forgotten = new LinkedHashMap<>();
+
   private boolean isDirty;
+  private boolean isForgottenDirty;
 
   /** A dependency that becomes evidence at {@code dueMillis}, once no peer offers it. */
   private record Candidate(Dependency dependency, long dueMillis) {}
@@ -50,10 +56,15 @@ final class DependencyEvidence {
     this.filter = filter;
     this.isReleased = isReleased;
     state = context.getStore().getChannelState(channel.getId());
-    byte[] value = state.readValue(STATE_KEY);
+    readDependencies(STATE_KEY, dependencies);
+    readDependencies(FORGOTTEN_KEY, forgotten);
+  }
+
+  private void readDependencies(String stateKey, Map<MemberId, Dependency> output) {
+    byte[] value = state.readValue(stateKey);
     ByteBuffer buffer = ByteBuffer.wrap(value == null ? new byte[0] : value);
     for (WireReader reader = new WireReader(buffer); buffer.hasRemaining(); ) {
-      dependencies.put(
+      output.put(
           MemberId.readFrom(reader),
           Dependency.readFrom(reader).withTimestamp(reader.readVarint()));
     }
@@ -67,7 +78,10 @@ final class DependencyEvidence {
             ? candidates.size() < MAX_AUTHOR_COUNT
             : dependency.sequence() > previous.dependency().sequence()
                 && (isFromBacklog || !isMissing(author, previous.dependency()));
-    if (isUseful && isMissing(author, dependency)) {
+    Dependency erased = forgotten.get(author);
+    if (isUseful
+        && (erased == null || dependency.sequence() > erased.sequence())
+        && isMissing(author, dependency)) {
       int delayMillis = isFromBacklog ? BACKLOG_DELAY_MILLIS : LIVE_DELAY_MILLIS;
       candidates.put(author, new Candidate(dependency, context.getTimeMillis() + delayMillis));
     }
@@ -89,6 +103,12 @@ final class DependencyEvidence {
 
   void clearDependencies() {
     isDirty |= !dependencies.isEmpty();
+    isForgottenDirty |= !dependencies.isEmpty();
+    forgotten.entrySet().removeIf(entry -> !isMissing(entry.getKey(), entry.getValue()));
+    if (forgotten.size() + dependencies.size() > MAX_AUTHOR_COUNT) {
+      forgotten.clear();
+    }
+    forgotten.putAll(dependencies);
     dependencies.clear();
     candidates.clear();
     writeState();
@@ -130,19 +150,22 @@ final class DependencyEvidence {
   }
 
   private void writeState() {
-    if (isDirty) {
-      byte[] value = WireWriter.encodeValue(this::writeTo);
-      isDirty = !context.tryStoreOperation(() -> state.writeValue(STATE_KEY, value));
-      context.requestSync();
-    }
+    isForgottenDirty = isForgottenDirty && !tryWriteDependencies(FORGOTTEN_KEY, forgotten);
+    isDirty = isDirty && !tryWriteDependencies(STATE_KEY, dependencies);
   }
 
-  private void writeTo(WireWriter writer) {
-    dependencies.forEach(
-        (author, dependency) -> {
-          author.writeTo(writer);
-          dependency.writeTo(writer);
-          writer.writeVarint(dependency.timestampMillis());
-        });
+  private boolean tryWriteDependencies(String stateKey, Map<MemberId, Dependency> entries) {
+    byte[] value =
+        WireWriter.encodeValue(
+            writer ->
+                entries.forEach(
+                    (author, dependency) -> {
+                      author.writeTo(writer);
+                      dependency.writeTo(writer);
+                      writer.writeVarint(dependency.timestampMillis());
+                    }));
+    boolean isWritten = context.tryStoreOperation(() -> state.writeValue(stateKey, value));
+    context.requestSync();
+    return isWritten;
   }
 }

@@ -18,7 +18,7 @@ import java.util.function.BiConsumer;
  * post after the loss of its store. The next post carries a new length, or else a statement does.
  * Channels are identified as in headers.
  */
-final class SavedLengths {
+public final class SavedLengths {
   private static final String KIND = "saved lengths 1";
 
   /** The wait for the next post of a busy author, since a statement costs every follower more. */
@@ -101,17 +101,22 @@ final class SavedLengths {
     return true;
   }
 
-  /** Returns the lengths that {@code statement} has raised. */
-  private Map<ChannelId, Long> readStatement(Statement statement) {
+  /** Returns the signer's saved lengths, or none if {@code statement} is of another kind. */
+  public static Map<ChannelId, Long> decodeStatement(Statement statement) {
     ReplicationSchema.SavedLengths body =
-        statement.kind().equals(KIND) && context.getSelf().equals(statement.getSignerId())
+        statement.kind().equals(KIND)
             ? statement.parseBody(ReplicationSchema.SavedLengths.parser())
             : null;
-    if (body == null) {
+    return body == null ? Map.of() : HeaderExtension.decodeLengths(body);
+  }
+
+  /** Returns the lengths that {@code statement} has raised. */
+  private Map<ChannelId, Long> readStatement(Statement statement) {
+    if (!statement.kind().equals(KIND) || !context.getSelf().equals(statement.getSignerId())) {
       return Map.of();
     }
     version = Math.max(version, statement.version());
-    Map<ChannelId, Long> raised = HeaderExtension.decodeLengths(body);
+    Map<ChannelId, Long> raised = new TreeMap<>(decodeStatement(statement));
     raised.entrySet().removeIf(entry -> !raiseLength(entry.getKey(), entry.getValue()));
     return raised;
   }

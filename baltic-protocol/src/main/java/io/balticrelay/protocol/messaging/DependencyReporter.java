@@ -1,0 +1,280 @@
+package io.balticrelay.protocol.messaging;
+
+import io.balticrelay.protocol.channel.Channel;
+import io.balticrelay.protocol.channel.NodeContext;
+import io.balticrelay.protocol.context.Alarm;
+import io.balticrelay.protocol.context.StoredValue;
+import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.message.Dependency;
+import io.balticrelay.protocol.message.FeedPosition;
+import io.balticrelay.protocol.message.HeaderExtension;
+import io.balticrelay.protocol.message.MessageHeader;
+import io.balticrelay.protocol.message.MessageRange;
+import io.balticrelay.protocol.port.RangeQuery;
+import io.balticrelay.protocol.reconciliation.Statement;
+import io.balticrelay.protocol.replication.SavedLengths;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells each followed channel of its saved messages that other authors name in other channels: as
+ * direct or inherited dependencies, or as saved lengths. For a newly followed channel it scans the
+ * statements and the last message of each feed that the other open channels already have.
+ */
+final class DependencyReporter {
+  private static final String STATE_KEY = "scanned-for-dependencies";
+  private static final int MAX_READ_COUNT = 256;
+  private static final int MAX_READ_BYTES = 1 << 20;
+
+  /** The ticks after which a reported dependency of a backlog has become evidence. */
+  private static final int EVIDENCE_TICK_COUNT = 3;
+
+  private final NodeContext context;
+  private final Map<ChannelId, ChannelSession> sessions;
+  private final StoredValue storedValue;
+  private final Alarm scanAlarm;
+
+  /** The followed channels that have been told of everything in the other logs. */
+  private final Set<ChannelId> scannedChannels = new TreeSet<>();
+
+  private final Set<ChannelId> queuedChannels = new TreeSet<>();
+
+  /** The targets of the running scan. */
+  private final Set<ChannelId> scanningChannels = new TreeSet<>();
+
+  private final ArrayDeque<ChannelSession> unscannedSessions = new ArrayDeque<>();
+  private boolean isScanRunning;
+  private boolean hasScanReported;
+  private int remainingTickCount;
+
+  /** Without a stored value, the channels are taken as scanned until the device is first online. */
+  private boolean isScanRequired;
+
+  /** Takes a view of the open channels' {@code sessions}. */
+  DependencyReporter(NodeContext context, Map<ChannelId, ChannelSession> sessions) {
+    this.context = context;
+    this.sessions = sessions;
+    scanAlarm = context.createAlarm(this::startScan);
+    isScanRequired = context.getStore().readState(STATE_KEY) != null;
+    storedValue =
+        new StoredValue(
+            context, STATE_KEY, writer -> writer.writeList(scannedChannels, ChannelId::writeTo));
+    storedValue.readEntries(
+        reader -> scannedChannels.addAll(reader.readList(Integer.MAX_VALUE, ChannelId::readFrom)));
+  }
+
+  /** Takes a {@code range} that has been appended to {@code source}. */
+  void reportRange(Channel source, MessageRange range, boolean isBacklog) {
+    if (sessions.size() > 1) {
+      boolean isAboveFloor =
+          source.getLog().getFloors(range.author()).stream()
+              .anyMatch(floor -> floor.sequence() >= range.firstSequence() - 1);
+      new Report(source, range.author(), isBacklog, id -> true).addRange(range, isAboveFloor);
+    }
+  }
+
+  /** Takes a {@code statement} that has been added to {@code source}. */
+  void reportStatement(Channel source, Statement statement) {
+    reportStatement(source, statement, !source.isCaughtUp(), id -> true);
+  }
+
+  private boolean reportStatement(
+      Channel source, Statement statement, boolean isBacklog, Predicate<ChannelId> isTarget) {
+    MemberId author = statement.getSignerId();
+    if (author == null) {
+      return false;
+    }
+    Report report = new Report(source, author, isBacklog, isTarget);
+    report.addLengths(SavedLengths.decodeStatement(statement));
+    return report.hasReported();
+  }
+
+  void onFollowed(ChannelId channel) {
+    if (!isScanRequired) {
+      scannedChannels.add(channel);
+      storedValue.markDirty();
+    } else if (!scannedChannels.contains(channel)) {
+      queuedChannels.add(channel);
+      scanAlarm.scheduleWithin(0);
+    }
+  }
+
+  void onUnfollowed(ChannelId channel) {
+    queuedChannels.remove(channel);
+    scanningChannels.remove(channel);
+    scannedChannels.remove(channel);
+    storedValue.markDirty();
+    storedValue.flush();
+  }
+
+  /** Returns whether {@code channel} may be about to get evidence from the other logs. */
+  boolean isScanPending(ChannelId channel) {
+    return queuedChannels.contains(channel) || scanningChannels.contains(channel);
+  }
+
+  /** Called once a second while online, after the channels' own maintenance. */
+  void runMaintenance() {
+    isScanRequired = true;
+    if (remainingTickCount > 0 && --remainingTickCount == 0) {
+      finishScan();
+    }
+    storedValue.flush();
+  }
+
+  private void startScan() {
+    if (!isScanRunning && !queuedChannels.isEmpty()) {
+      isScanRunning = true;
+      hasScanReported = false;
+      scanningChannels.addAll(queuedChannels);
+      queuedChannels.clear();
+      unscannedSessions.addAll(sessions.values());
+      scanNextSession();
+    }
+  }
+
+  private void scanNextSession() {
+    while (!unscannedSessions.isEmpty()) {
+      ChannelSession session = unscannedSessions.remove();
+      Channel source = session.getChannel();
+      if (!isOpen(session) || scanningChannels.stream().allMatch(source.getId()::equals)) {
+        continue;
+      }
+      for (Statement statement : session.getStatements().getItems(0, -1)) {
+        hasScanReported |= reportStatement(source, statement, true, scanningChannels::contains);
+      }
+      List<FeedPosition> heads = source.getLog().getHeads();
+      if (!heads.isEmpty()) {
+        scanHeads(session, heads, 0);
+        return;
+      }
+    }
+    if (hasScanReported) {
+      remainingTickCount = EVIDENCE_TICK_COUNT;
+    } else {
+      finishScan();
+    }
+  }
+
+  private void scanHeads(ChannelSession session, List<FeedPosition> heads, int startIndex) {
+    if (startIndex >= heads.size() || !isOpen(session)) {
+      scanNextSession();
+      return;
+    }
+    List<RangeQuery> queries =
+        heads.subList(startIndex, Math.min(heads.size(), startIndex + MAX_READ_COUNT)).stream()
+            .map(head -> new RangeQuery(head, head.sequence(), head.sequence()))
+            .collect(Collectors.toList());
+    Channel source = session.getChannel();
+    source
+        .getLog()
+        .readRanges(
+            queries,
+            MAX_READ_BYTES,
+            results -> {
+              List<MessageRange> ranges = new ArrayList<>();
+              results.forEach(result -> ranges.addAll(result.ranges()));
+              for (MessageRange range : ranges) {
+                Report report =
+                    new Report(source, range.author(), true, scanningChannels::contains);
+                report.addRange(range, true);
+                hasScanReported |= report.hasReported();
+              }
+              scanHeads(session, heads, startIndex + results.size());
+            });
+  }
+
+  private boolean isOpen(ChannelSession session) {
+    return sessions.get(session.getChannel().getId()) == session;
+  }
+
+  private void finishScan() {
+    scannedChannels.addAll(scanningChannels);
+    scanningChannels.clear();
+    storedValue.markDirty();
+    isScanRunning = false;
+    scanAlarm.scheduleWithin(0);
+  }
+
+  /** Passes on one author's last saved message of each channel, from the newest header down. */
+  private final class Report {
+    private final Channel source;
+    private final MemberId author;
+    private final boolean isBacklog;
+    private final Predicate<ChannelId> isTarget;
+    private final Set<ChannelId> reportedDependencyAliases = new HashSet<>();
+
+    /** A length has no timestamp, so it does not replace a dependency under {@code since}. */
+    private final Set<ChannelId> reportedLengthAliases = new HashSet<>();
+
+    Report(Channel source, MemberId author, boolean isBacklog, Predicate<ChannelId> isTarget) {
+      this.source = source;
+      this.author = author;
+      this.isBacklog = isBacklog;
+      this.isTarget = isTarget;
+    }
+
+    boolean hasReported() {
+      return !reportedDependencyAliases.isEmpty() || !reportedLengthAliases.isEmpty();
+    }
+
+    /** With {@code needsInherited}, the headers of the range's predecessors were not reported. */
+    void addRange(MessageRange range, boolean needsInherited) {
+      for (int index = range.posts().size() - 1; index >= 0; index--) {
+        MessageHeader header = range.posts().get(index).header();
+        List<Dependency> saved = new ArrayList<>();
+        if (header != null
+            && header.dependencies().stream()
+                .anyMatch(named -> findTarget(named, reportedDependencyAliases) != null)) {
+          saved.addAll(HeaderExtension.getSavedDependencies(header));
+        }
+        if (needsInherited) {
+          saved.addAll(HeaderExtension.getSavedInheritedDependencies(header));
+        }
+        saved.forEach(dependency -> addDependency(dependency, reportedDependencyAliases));
+        addLengths(HeaderExtension.getSavedLengths(header));
+      }
+    }
+
+    void addLengths(Map<ChannelId, Long> lengths) {
+      lengths.forEach(
+          (alias, length) ->
+              addDependency(new Dependency(alias, length, 0), reportedLengthAliases));
+    }
+
+    private void addDependency(Dependency dependency, Set<ChannelId> reportedAliases) {
+      ChannelSession target = findTarget(dependency, reportedAliases);
+      if (target != null) {
+        reportedAliases.add(dependency.channel());
+        target.getCatchUp().addSavedDependency(author, dependency, isBacklog);
+      }
+    }
+
+    /**
+     * Returns the followed channel that lacks {@code dependency} and is yet to be told, or null.
+     */
+    private @Nullable ChannelSession findTarget(
+        Dependency dependency, Set<ChannelId> reportedAliases) {
+      if (author.equals(context.getSelf()) || reportedAliases.contains(dependency.channel())) {
+        return null;
+      }
+      ChannelId id = context.getPrivacyPolicy().resolveAlias(author, dependency.channel());
+      ChannelSession target = sessions.get(id);
+      return target != null
+              && !id.equals(source.getId())
+              && isTarget.test(id)
+              && target.getChannel().getRole() == Channel.Role.FOLLOWER
+              && dependency.sequence() > target.getChannel().getFeedLength(author)
+          ? target
+          : null;
+    }
+  }
+}

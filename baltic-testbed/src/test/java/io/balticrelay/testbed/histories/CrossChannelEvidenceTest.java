@@ -1,0 +1,220 @@
+package io.balticrelay.testbed.histories;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.balticrelay.node.ChannelProgress;
+import io.balticrelay.node.RetentionPolicies;
+import io.balticrelay.protocol.channel.FetchPriority;
+import io.balticrelay.protocol.channel.SyncState;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A reader learns only from the channel {@code chat} that a post in {@code jobs} is saved. */
+class CrossChannelEvidenceTest {
+  private static final int DEVICE_COUNT = 7;
+
+  private final ModelChannel chat = new ModelChannel("chat", null);
+  private ModelChannel jobs = new ModelChannel("jobs", null);
+  private World world;
+  private Device author;
+  private Device reader;
+  private Device chatHolder;
+
+  /** The author and three holders. */
+  private List<Device> jobFollowers;
+
+  @BeforeEach
+  void startDevices(@TempDir Path directory) throws IOException {
+    world = new World(new Random(1), DEVICE_COUNT, directory, null);
+    world.channels.addAll(List.of(chat, jobs));
+    for (int index = 0; index < DEVICE_COUNT; index++) {
+      world.devices.add(new Device(world, index));
+    }
+    jobFollowers = world.devices.subList(1, 5);
+    author = world.devices.get(2);
+    chatHolder = world.devices.get(0);
+    reader = world.devices.get(6);
+    jobFollowers.forEach(Device::bringOnline);
+    jobFollowers.forEach(device -> followChannel(device, jobs, 0));
+    jobFollowers.forEach(device -> followChannel(device, chat, 0));
+    world.runFor(30_000);
+  }
+
+  @AfterEach
+  void releaseDevices() {
+    world.devices.forEach(Device::releaseProcess);
+    world.engine.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 5_000})
+  void inheritedDependencyAboveSinceIsEvidence(int savingMillis) {
+    postMessage(jobs, savingMillis);
+    postMessage(chat, 0);
+    world.runFor(5_000);
+    startChatHolder();
+    world.runFor(60_000);
+    long sinceMillis = world.getTimeMillis() - 10_000;
+    postMessage(chat, 5_000);
+    stopJobFollowers();
+
+    reader.startProcess(true);
+    followChannel(reader, chat, sinceMillis);
+    followChannel(reader, jobs, 0);
+    reader.bringOnline();
+
+    assertBehindUntilHolderReturns();
+    assertThat(getProgress(chat).messageCount()).isEqualTo(1);
+  }
+
+  @Test
+  void postThatWasSavedAfterItsNamingIsEvidence() {
+    postMessage(jobs, 0);
+    postMessage(chat, 5_000);
+    leaveChatWithHolder();
+
+    startReader();
+
+    assertBehindUntilHolderReturns();
+  }
+
+  @Test
+  void dependencyOnPrivateChannelIsEvidence() {
+    jobs = new ModelChannel(world.awaitResult(author.getNode().createPrivateChannel("hr")), author);
+    world.channels.add(jobs);
+    jobFollowers.forEach(device -> followChannel(device, jobs, 0));
+    world.runFor(30_000);
+    postMessage(jobs, 20_000);
+    postMessage(chat, 5_000);
+    leaveChatWithHolder();
+
+    startReader();
+
+    assertBehindUntilHolderReturns();
+  }
+
+  @Test
+  void earlierHeaderIsEvidenceForNewlyFollowedChannel() {
+    postMessage(jobs, 5_000);
+    postMessage(chat, 5_000);
+    postMessage(chat, 5_000);
+    leaveChatWithHolder();
+    reader.bringOnline();
+    followChannel(reader, chat, 0);
+    world.runFor(30_000);
+
+    followChannel(reader, jobs, 0);
+
+    for (int count = 0; count < 100; count++) {
+      assertThat(getProgress(jobs).isCaughtUp()).isFalse();
+      world.runFor(100);
+    }
+    assertBehindUntilHolderReturns();
+  }
+
+  @Test
+  void forgottenEvidenceDoesNotReturnWithAnotherScan() {
+    postMessage(jobs, 5_000);
+    postMessage(chat, 5_000);
+    leaveChatWithHolder();
+    startReader();
+    world.runFor(30_000);
+    assertThat(getProgress(jobs).syncState()).isEqualTo(SyncState.BEHIND);
+
+    world.awaitResult(reader.getNode().forgetBacklog(jobs.name));
+    reader.application.unfollowChannel(jobs);
+    world.runFor(10_000);
+    followChannel(reader, jobs, 0);
+    world.runFor(30_000);
+
+    assertThat(getProgress(jobs).syncState()).isEqualTo(SyncState.CURRENT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void whollyPrunedArchiveEndsTheEvidence(boolean isRestarted) {
+    postMessage(jobs, 5_000);
+    ModelPost successor = postMessage(chat, 5_000);
+    jobs.recordPolicy(1);
+    String policy = RetentionPolicies.signPolicy(world.authority, jobs.name, 1, 1);
+    world.awaitResult(author.getNode().applyRetention(jobs.name, policy));
+    world.runFor(30_000);
+    jobFollowers.forEach(device -> device.freezeProcess(false));
+    world.runFor(TimeUnit.DAYS.toMillis(2));
+    jobFollowers.forEach(Device::bringOnline);
+    world.runFor(90_000);
+    jobFollowers.forEach(device -> device.application.unfollowChannel(jobs));
+    world.runFor(10_000);
+    if (isRestarted) {
+      stopJobFollowers();
+      jobFollowers.forEach(Device::bringOnline);
+    }
+
+    startReader();
+    world.runFor(30_000);
+    reader.application.deviceReader.readToEnd();
+
+    assertThat(getProgress(jobs).syncState()).isEqualTo(SyncState.CURRENT);
+    assertThat(reader.application.deviceReader.deliveredPosts.stream())
+        .containsExactly(successor.index);
+    assertThat(world.violations).isEmpty();
+  }
+
+  private void startChatHolder() {
+    chatHolder.bringOnline();
+    followChannel(chatHolder, chat, 0);
+    world.runFor(20_000);
+  }
+
+  private void leaveChatWithHolder() {
+    startChatHolder();
+    stopJobFollowers();
+  }
+
+  private void stopJobFollowers() {
+    jobFollowers.forEach(Device::closeProcess);
+  }
+
+  private void startReader() {
+    reader.startProcess(true);
+    followChannel(reader, chat, 0);
+    followChannel(reader, jobs, 0);
+    reader.bringOnline();
+  }
+
+  private void assertBehindUntilHolderReturns() {
+    world.runFor(60_000);
+    assertThat(getProgress(jobs).messageCount()).isZero();
+    assertThat(getProgress(jobs).syncState()).isEqualTo(SyncState.BEHIND);
+
+    jobFollowers.get(0).bringOnline();
+    world.runFor(60_000);
+    assertThat(getProgress(jobs).messageCount()).isEqualTo(1);
+    assertThat(getProgress(jobs).syncState()).isEqualTo(SyncState.CURRENT);
+  }
+
+  private void followChannel(Device device, ModelChannel channel, long sinceMillis) {
+    device.application.followChannel(channel, FetchPriority.NORMAL, sinceMillis);
+  }
+
+  private ModelPost postMessage(ModelChannel channel, int waitMillis) {
+    String prefix = channel.isPrivate() ? Operations.PRIVATE_LABEL_PREFIX : "post#";
+    ModelPost post = world.addPost(author, channel, prefix + world.posts.size() + " text");
+    world.awaitResult(author.application.submitPosts(List.of(post)));
+    world.runFor(waitMillis);
+    return post;
+  }
+
+  private ChannelProgress getProgress(ModelChannel channel) {
+    return world.awaitResult(reader.getNode().getStatus()).channels().get(channel.name);
+  }
+}
