@@ -11,6 +11,7 @@
   opening. A holder sends them to a peer whose request has met a read error, and to every peer while it awaits the repair of damage.
 - **Cost.** For each open channel, at most 16 KiB of payloads or else one message, and one background read at the opening. A response
   with the request id 0, which earlier builds ignore.
-- **No fix exists** if the reads have failed since before the opening: the holder then has nothing verifiable, and sends what a false
-  announcer sends. A follower that has those three messages and lacks others gets no evidence either.
+- **Not covered.** A sole holder whose reads have failed since before the opening has nothing verifiable, and sends what a false
+  announcer sends. A copy of the messages in another file would help while only the segments fail; that was not tried.
+  A follower that has those three messages and lacks others gets no evidence either.
 - **Test.** `UnreadableHolderTest`.
