@@ -83,7 +83,7 @@ final class ServedOffsets {
       }
       if (isChanged) {
         file.seek(first.offset() * Long.BYTES);
-        file.write(entries.array());
+        file.write(entries.array(), entries.arrayOffset(), entries.capacity());
       }
       return true;
     }
