@@ -32,7 +32,10 @@ final class IncompleteChannels {
 
   /** Returns a copy. Thread-safe. */
   Set<ChannelId> getChannels() {
-    return new TreeSet<>(channels);
+    // TreeSet's constructor and addAll fail if a sorted source shrinks during the copy.
+    Set<ChannelId> copy = new TreeSet<>();
+    channels.forEach(copy::add);
+    return copy;
   }
 
   void onFloorAdded(Set<ChannelId> followedChannels) {
