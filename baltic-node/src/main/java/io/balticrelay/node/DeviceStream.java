@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * only when a reader reaches the end, so it costs nothing while nobody reads. Thread-safe.
  */
 final class DeviceStream {
-  /** Stands for an unfollowed channel's unreadable floor, and exceeds every real one. */
+  /** Stands for a channel's unreadable floor, and exceeds every real one. */
   private static final long UNKNOWN_FLOOR_OFFSET = 1L << 40;
 
   private final Path directory;
@@ -160,7 +160,10 @@ final class DeviceStream {
     if (after == index.getRecordCount()) {
       StreamMerger.Step step = log.extendOrder();
       if (step.isIdle()) {
-        remainder = step.hasDamage() ? Remainder.DAMAGED : Remainder.NONE;
+        remainder =
+            step.hasDamage() || !streams.getUnopenedChannels().isEmpty()
+                ? Remainder.DAMAGED
+                : Remainder.NONE;
       }
     }
     List<IndexRecord> records = index.readRecords(after, maxCount);
@@ -307,7 +310,10 @@ final class DeviceStream {
     long count = 0;
     for (ChannelId channel : selection.names().keySet()) {
       unfollowedFloorOffsets.remove(channel);
-      count += streams.getFloorOffset(channel);
+      count +=
+          streams.getUnopenedChannels().contains(channel)
+              ? UNKNOWN_FLOOR_OFFSET
+              : streams.getFloorOffset(channel);
     }
     for (ChannelId channel : selection.scannedChannels()) {
       if (!selection.names().containsKey(channel)) {

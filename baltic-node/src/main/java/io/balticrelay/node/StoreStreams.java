@@ -15,6 +15,7 @@ import io.balticrelay.store.ReadErrorTimeout;
 import io.balticrelay.store.StoredMessage;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -33,6 +34,12 @@ final class StoreStreams implements ChannelStreams {
   private final Map<ChannelId, Long> versions = new ConcurrentHashMap<>();
   private volatile Map<ChannelId, String> stepNames = Map.of();
 
+  /**
+   * The followed channels whose logs have failed to open before this step. The merge gets no
+   * message of them, and holds the messages that depend on one.
+   */
+  private volatile Set<ChannelId> unopenedChannels = Set.of();
+
   StoreStreams(
       DiskStore store,
       FollowedChannels followedChannels,
@@ -49,6 +56,21 @@ final class StoreStreams implements ChannelStreams {
   /** Sets the followed channels of the next step, which an unfollow during it does not change. */
   void setStepNames(Map<ChannelId, String> names) {
     stepNames = names;
+    Set<ChannelId> unopened = new HashSet<>();
+    for (ChannelId channel : names.keySet()) {
+      store.getReader(channel); // Tries to open the log.
+      if (!store.isLogOpen(channel) && !store.isRebuilding(channel)) {
+        unopened.add(channel);
+      }
+      if (unopened.contains(channel) != unopenedChannels.contains(channel)) {
+        invalidateChannel(channel);
+      }
+    }
+    unopenedChannels = unopened;
+  }
+
+  Set<ChannelId> getUnopenedChannels() {
+    return unopenedChannels;
   }
 
   void invalidateChannel(ChannelId channel) {
@@ -74,7 +96,8 @@ final class StoreStreams implements ChannelStreams {
 
   /** Returns false if the log was replaced since it had {@code prefixHash} at {@code offset}. */
   boolean hasPrefix(ChannelId channel, long offset, int prefixHash) {
-    return getReader(channel).hasPrefix(offset, prefixHash);
+    // Each step repeats the check, and so does the first after the log has opened.
+    return unopenedChannels.contains(channel) || getReader(channel).hasPrefix(offset, prefixHash);
   }
 
   @Override
@@ -84,7 +107,7 @@ final class StoreStreams implements ChannelStreams {
 
   @Override
   public long getFloorOffset(ChannelId channel) {
-    return getReader(channel).getFloorOffset();
+    return unopenedChannels.contains(channel) ? 0 : getReader(channel).getFloorOffset();
   }
 
   @Override
@@ -111,12 +134,14 @@ final class StoreStreams implements ChannelStreams {
       }
     }
     channels.removeIf(channel -> !isFetched(channel));
+    channels.addAll(unopenedChannels);
     return channels;
   }
 
   @Override
   public boolean isCompleteFor(ChannelId channel, MemberId author, long afterOffset) {
     return isAwaitingKey(channel)
+        && !unopenedChannels.contains(channel)
         && !incompleteChannels.getChannels().contains(channel)
         && findNextOffset(channel, author, afterOffset) == ABSENT;
   }
@@ -128,7 +153,7 @@ final class StoreStreams implements ChannelStreams {
 
   @Override
   public long getLastOffset(ChannelId channel) {
-    return getReader(channel).getMessageCount();
+    return unopenedChannels.contains(channel) ? 0 : getReader(channel).getMessageCount();
   }
 
   @Override
@@ -136,6 +161,9 @@ final class StoreStreams implements ChannelStreams {
     List<StreamEntry> entries = new ArrayList<>();
     String name = stepNames.get(channel);
     channelsAwaitingKey.remove(channel);
+    if (unopenedChannels.contains(channel)) {
+      return entries;
+    }
     ChannelReader reader = getReader(channel);
     List<StoredMessage> messages = reader.read(afterOffset, maxCount, Subscription.MAX_BATCH_BYTES);
     if (messages.isEmpty() && reader.isGap(afterOffset + 1)) {
@@ -224,11 +252,16 @@ final class StoreStreams implements ChannelStreams {
 
   @Override
   public long findNextOffset(ChannelId channel, MemberId author, long afterOffset) {
-    return getReader(channel).findNextOffset(author, afterOffset);
+    return unopenedChannels.contains(channel)
+        ? afterOffset + 1
+        : getReader(channel).findNextOffset(author, afterOffset);
   }
 
   @Override
   public List<Long> findDependency(MemberId author, Dependency dependency) {
+    if (unopenedChannels.contains(dependency.channel())) {
+      return List.of(ABSENT);
+    }
     String name = followedChannels.findName(dependency.channel());
     if (name != null && isUnreadable(name, author, dependency)) {
       return List.of(NOT_AWAITED);

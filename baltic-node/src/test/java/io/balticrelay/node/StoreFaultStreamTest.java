@@ -80,6 +80,30 @@ class StoreFaultStreamTest {
   }
 
   @Test
+  void deviceStreamHoldsOnlyDependentsOfLogThatCannotBeOpened() throws Exception {
+    LogFixture writer = new LogFixture(dataDirectory);
+    writer.signMessages("jobs", 1000);
+    writer.signMessages("chat", 1001);
+    writer.signMessages("jobs", 1002);
+    writer.storeMessages("chat", "jobs");
+    Path segment = getLogDirectory("device").resolve("0000000000000000.segment");
+    Path intact = Files.move(segment, dataDirectory.resolve("intact"));
+    Files.createSymbolicLink(segment, segment);
+    BalticNode node = startNode("chat", "jobs");
+    Subscription subscription = node.subscribeAll(Cursor.START);
+
+    assertThat(decodePayloads(awaitResult(subscription.readNext()))).containsExactly("1000");
+    CompletableFuture<List<Message>> next = subscription.readNext();
+    Subscription finite = node.subscribeAll(Cursor.START);
+    assertThat(awaitResult(finite.readAvailable())).hasSize(1);
+    assertRefused(finite.readAvailable(), Reason.DAMAGED);
+
+    Files.move(intact, segment, StandardCopyOption.REPLACE_EXISTING);
+    store.getReader(CHAT);
+    assertThat(decodePayloads(awaitResult(next))).containsExactly("1001", "1002");
+  }
+
+  @Test
   void startsAndReportsStatusWhileOneLogCannotBeOpened() throws Exception {
     author.signMessages("jobs", 1003);
     author.storeMessages("chat", "jobs");

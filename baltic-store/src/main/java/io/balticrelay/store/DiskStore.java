@@ -206,6 +206,7 @@ public final class DiskStore implements MessageStore, Closeable {
   @Override
   public void runMaintenance() {
     context.clock().advanceTick();
+    context.committer().runMaintenance();
     logs.values().forEach(DiskChannelLog::runMaintenance);
     verifier.runMaintenance();
     context.lock().runMaintenance();

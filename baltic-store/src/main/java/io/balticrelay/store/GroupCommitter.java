@@ -6,11 +6,15 @@ import io.balticrelay.protocol.port.StoreException;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -18,16 +22,30 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Syncs a store's modified files on a sync thread. One round runs at a time, and all requests that
- * arrive during it share the next. Confined to the protocol thread.
+ * arrive during it share the next. A channel whose sync hangs leaves the rounds until that ends,
+ * and only the requests that cover it wait. Confined to the protocol thread.
  */
 final class GroupCommitter {
+  private static final int HUNG_TICK_COUNT = 6;
+
+  /** Each blocks a thread. If more hang, the whole disk probably does. */
+  private static final int MAX_HUNG_SYNC_COUNT = 8;
+
   private final Executor protocolExecutor;
   private final Executor diskExecutor;
   private final StoreLock lock;
   private final Consumer<StoreException> failureListener;
   private final Set<Syncable> modifiedFiles = new LinkedHashSet<>();
   private final Deque<Request> requests = new ArrayDeque<>();
-  private boolean isRoundRunning;
+
+  /** Has one element for each hung sync. */
+  private final List<ChannelId> hungChannels = new ArrayList<>();
+
+  private @Nullable Round runningRound;
+
+  /** Whether a round is due without a request, since its usual requester waits for a hung sync. */
+  private boolean hasUnrequestedWrites;
+
   private volatile boolean isClosed;
 
   GroupCommitter(
@@ -43,6 +61,10 @@ final class GroupCommitter {
 
   void markModified(Syncable file) {
     modifiedFiles.add(file);
+    if (!hungChannels.isEmpty() && !hasUnrequestedWrites) {
+      hasUnrequestedWrites = true;
+      scheduleTask(this::startRoundIfIdle);
+    }
   }
 
   /** Withdraws {@link #markModified}. */
@@ -66,7 +88,8 @@ final class GroupCommitter {
 
   void requestCommit(Syncable file) {
     markModified(file);
-    requestSync(null, failure -> {});
+    // It covers no channel, so that such requests do not accumulate during a hung sync.
+    requestFilteredSync(channel -> false, failure -> {});
   }
 
   /** Runs {@code task} later on the protocol thread, unless the store is closed. Thread-safe. */
@@ -92,27 +115,50 @@ final class GroupCommitter {
     isClosed = true;
   }
 
+  /** Called once a second. Lets the running round continue without a channel whose sync hangs. */
+  void runMaintenance() {
+    Round round = runningRound;
+    FileSync sync = round == null ? null : round.currentSync;
+    ChannelId channel = sync == null ? null : sync.file.getChannel();
+    if (round != null
+        && sync != null
+        && channel != null
+        && ++sync.tickCount >= HUNG_TICK_COUNT
+        && hungChannels.size() < MAX_HUNG_SYNC_COUNT
+        && sync.isSettled.compareAndSet(false, true)) {
+      sync.isDetached = true;
+      hungChannels.add(channel);
+      round.skippedChannels.add(channel);
+      hasUnrequestedWrites = true;
+      failureListener.accept(
+          Disk.createFailure(
+              "sync",
+              sync.file.getDirectory(),
+              new IOException("a sync has not ended within " + (HUNG_TICK_COUNT - 1) + " s")));
+      runInBackground(round::syncFiles);
+    }
+  }
+
   private void startRoundIfIdle() {
-    if (isRoundRunning || isClosed || requests.isEmpty()) {
+    if (runningRound != null
+        || isClosed
+        || !(hasUnrequestedWrites
+            || requests.stream().anyMatch(request -> !request.coversAny(hungChannels)))) {
       return;
     }
-    isRoundRunning = true;
-    int requestCount = requests.size();
-    List<FileSync> syncs = new ArrayList<>();
-    for (Syncable file : modifiedFiles) {
-      syncs.add(new FileSync(file));
+    hasUnrequestedWrites = false;
+    Round round = new Round();
+    runningRound = round;
+    List<Syncable> files = new ArrayList<>(modifiedFiles);
+    files.removeIf(file -> hungChannels.contains(file.getChannel()));
+    files.forEach(modifiedFiles::remove);
+    for (Syncable file : files) {
+      round.syncs.add(new FileSync(file));
     }
-    modifiedFiles.clear();
-    Supplier<Runnable> round =
-        () -> {
-          syncs.forEach(FileSync::syncFile);
-          StoreException storeLoss = checkStore();
-          return () -> finishRound(syncs, requestCount, storeLoss);
-        };
-    if (syncs.isEmpty()) {
-      scheduleTask(round.get());
+    if (files.isEmpty()) {
+      scheduleTask(round.syncFiles());
     } else {
-      runInBackground(round);
+      runInBackground(round::syncFiles);
     }
   }
 
@@ -128,37 +174,55 @@ final class GroupCommitter {
     }
   }
 
-  private void finishRound(
-      List<FileSync> syncs, int requestCount, @Nullable StoreException storeLoss) {
+  private void finishRound(Round round, @Nullable StoreException storeLoss) {
     try {
-      List<FileSync> failedSyncs = new ArrayList<>(0);
-      for (FileSync sync : syncs) {
-        boolean isDurable = sync.failure == null && storeLoss == null;
-        if (!isDurable) {
-          failedSyncs.add(sync);
-          modifiedFiles.add(sync.file);
-        }
-        sync.commit.finishCommit(isDurable);
-      }
-      StoreException anyFailure =
-          storeLoss != null ? storeLoss : findFailure(failedSyncs, channel -> true);
-      if (anyFailure != null) {
-        failureListener.accept(anyFailure);
-      }
-      // A failure also discards the writes that later requests cover.
-      for (Request request : anyFailure == null ? List.<Request>of() : requests) {
-        if (request.failure == null) {
-          request.failure =
-              storeLoss != null ? storeLoss : findFailure(failedSyncs, request.isCovered);
-        }
-      }
-      for (int index = 0; index < requestCount; index++) {
-        Request request = requests.remove();
+      List<FileSync> syncs = new ArrayList<>(round.syncs);
+      syncs.removeIf(sync -> sync.isDetached);
+      finishSyncs(syncs, storeLoss);
+      List<Request> answered = new ArrayList<>(round.coveredRequests);
+      answered.removeIf(request -> request.coversAny(round.skippedChannels));
+      for (Request request : answered) {
+        requests.remove(request);
         request.callback.onResult(request.failure);
       }
     } finally {
-      isRoundRunning = false;
+      runningRound = null;
       startRoundIfIdle();
+    }
+  }
+
+  /** The requests that have waited for {@code sync} are answered by the next round. */
+  private void finishHungSync(FileSync sync, @Nullable StoreException storeLoss) {
+    try {
+      finishSyncs(List.of(sync), storeLoss);
+    } finally {
+      hungChannels.remove(sync.file.getChannel());
+      hasUnrequestedWrites = true;
+      startRoundIfIdle();
+    }
+  }
+
+  private void finishSyncs(List<FileSync> syncs, @Nullable StoreException storeLoss) {
+    List<FileSync> failedSyncs = new ArrayList<>(0);
+    for (FileSync sync : syncs) {
+      boolean isDurable = sync.failure == null && storeLoss == null;
+      if (!isDurable) {
+        failedSyncs.add(sync);
+        modifiedFiles.add(sync.file);
+      }
+      sync.commit.finishCommit(isDurable);
+    }
+    StoreException anyFailure =
+        storeLoss != null ? storeLoss : findFailure(failedSyncs, channel -> true);
+    if (anyFailure != null) {
+      failureListener.accept(anyFailure);
+    }
+    // A failure also discards the writes that later requests cover.
+    for (Request request : anyFailure == null ? List.<Request>of() : requests) {
+      if (request.failure == null) {
+        request.failure =
+            storeLoss != null ? storeLoss : findFailure(failedSyncs, request.isCovered);
+      }
     }
   }
 
@@ -173,6 +237,29 @@ final class GroupCommitter {
     return null;
   }
 
+  private final class Round {
+    final List<Request> coveredRequests = new ArrayList<>(requests);
+    final Set<ChannelId> skippedChannels = new HashSet<>(hungChannels);
+    final List<FileSync> syncs = new ArrayList<>();
+    final AtomicInteger nextIndex = new AtomicInteger();
+    volatile @Nullable FileSync currentSync;
+
+    /** Runs on a sync thread, which another replaces if it hangs. Returns the continuation. */
+    Runnable syncFiles() {
+      while (nextIndex.get() < syncs.size()) {
+        FileSync sync = syncs.get(nextIndex.getAndIncrement());
+        currentSync = sync;
+        sync.syncFile();
+        if (!sync.isSettled.compareAndSet(false, true)) {
+          StoreException storeLoss = checkStore();
+          return () -> finishHungSync(sync, storeLoss);
+        }
+      }
+      StoreException storeLoss = checkStore();
+      return () -> finishRound(this, storeLoss);
+    }
+  }
+
   private static final class Request {
     final Predicate<ChannelId> isCovered;
     final SyncCallback callback;
@@ -182,12 +269,22 @@ final class GroupCommitter {
       this.isCovered = isCovered;
       this.callback = callback;
     }
+
+    boolean coversAny(Collection<ChannelId> channels) {
+      return !channels.isEmpty() && channels.stream().anyMatch(isCovered);
+    }
   }
 
   private static final class FileSync {
     final Syncable file;
     final Syncable.Commit commit;
+
+    /** Set by the sync's end or by its timeout, whichever comes first. */
+    final AtomicBoolean isSettled = new AtomicBoolean();
+
     @Nullable StoreException failure;
+    int tickCount;
+    boolean isDetached;
 
     FileSync(Syncable file) {
       this.file = file;

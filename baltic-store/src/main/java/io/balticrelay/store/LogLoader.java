@@ -28,6 +28,10 @@ final class LogLoader {
   private final StoreContext context;
   private final Map<ChannelId, DiskChannelLog> logs;
   private final Set<ChannelId> rebuildingChannels = ConcurrentHashMap.newKeySet();
+
+  /** The channels whose last opening has failed. Their readers wait for a delivery. */
+  private final Set<ChannelId> failedChannels = ConcurrentHashMap.newKeySet();
+
   private final Lock lock = new ReentrantLock();
   private final Condition loadingChanged = lock.newCondition();
 
@@ -137,12 +141,14 @@ final class LogLoader {
         if (log.getOpenLog().getRetainedWeight() > 0) {
           context.committer().scheduleTask(context.listener()::onMemtableGrowth);
         }
-        if (rebuildingChannels.remove(channel)) {
+        boolean hasFailed = failedChannels.remove(channel);
+        if (rebuildingChannels.remove(channel) || hasFailed) {
           context.committer().scheduleTask(() -> context.listener().onDelivery(channel));
         }
       }
       return log;
     } catch (IOException e) {
+      failedChannels.add(channel);
       throw context.reportFailure("open the log of channel " + channel, context.getDirectory(), e);
     } catch (CancellationException e) {
       context.committer().scheduleTask(() -> prepareLog(channel, () -> {}));

@@ -13,6 +13,7 @@ import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /** Real files with injected faults. Syncs are only recorded, which keeps the tests fast. */
@@ -33,6 +34,9 @@ final class FaultyDisk extends Disk {
 
   /** The first position of {@link #unreadableFile} whose read fails. */
   long unreadablePosition;
+
+  /** Runs at the start of each sync. */
+  Consumer<Path> syncListener = path -> {};
 
   Path unopenableFile;
   Path unsyncableDirectory;
@@ -129,6 +133,7 @@ final class FaultyDisk extends Disk {
 
     @Override
     public void force(boolean includesMetadata) throws IOException {
+      syncListener.accept(path);
       long size = file.size();
       if (isSyncFailing || (unsyncableDirectory != null && path.startsWith(unsyncableDirectory))) {
         droppedPositions.putIfAbsent(path, syncedSizes.getOrDefault(path, 0L));

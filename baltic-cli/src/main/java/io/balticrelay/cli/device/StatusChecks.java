@@ -47,7 +47,13 @@ final class StatusChecks {
               "New posts wait until a member supplies the lost ones. See docs/operations.md."));
     }
     for (Map.Entry<String, JsonNode> channel : status.path("channels").properties()) {
-      findings.add(checkChannel(channel.getKey(), channel.getValue()));
+      findings.add(
+          isLogClosed(status, channel.getValue())
+              ? Finding.createWarning(
+                  "channel",
+                  channel.getKey() + ": the log is not open, so its messages cannot be counted",
+                  "The node retries. If this lasts, see the storage checks.")
+              : checkChannel(channel.getKey(), channel.getValue()));
       checkAccess(channel.getKey(), channel.getValue()).ifPresent(findings::add);
       long heldCount = channel.getValue().path("heldCount").asLong();
       if (heldCount > 0) {
@@ -67,6 +73,12 @@ final class StatusChecks {
               "Stop the node once 'baltic retire' succeeds. To keep the device, restart the node."));
     }
     return findings;
+  }
+
+  /** Returns whether the {@code messageCount} of {@code progress} is 0 only for lack of a log. */
+  static boolean isLogClosed(JsonNode status, JsonNode progress) {
+    return progress.path("messageCount").asLong() == 0
+        && status.path("uncountedChannels").valueStream().anyMatch(progress.path("id")::equals);
   }
 
   /** Returns what the loss of this device could lose. */

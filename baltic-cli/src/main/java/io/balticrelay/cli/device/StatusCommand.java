@@ -135,7 +135,7 @@ public final class StatusCommand implements Callable<Integer> {
       boolean isUncounted = unsavedCounts.remove(progress.path("id").asText()) != null;
       System.out.printf(
           channelFormat,
-          progress.path("messageCount"),
+          StatusChecks.isLogClosed(status, progress) ? "?" : progress.path("messageCount"),
           progress.path("missingCount"),
           progress.path("heldCount"),
           isUncounted || isUnconfirmed ? "?" : progress.path("unsavedCount"),

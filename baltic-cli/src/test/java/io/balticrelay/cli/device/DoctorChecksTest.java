@@ -77,6 +77,24 @@ class DoctorChecksTest {
   }
 
   @Test
+  void reportsNoMessageCountForLogThatIsNotOpen() {
+    String status =
+        "{\"channels\":{\"crew\":{\"id\":\"1f\",\"messageCount\":0}},\"uncountedChannels\":[\"1f\"]}";
+    assertThat(StatusChecks.checkStatus(parseJson(status)))
+        .extracting(Finding::message)
+        .anyMatch(message -> message.startsWith("crew: the log is not open"))
+        .noneMatch(message -> message.contains("0 messages"));
+  }
+
+  @Test
+  void warnsAboutLogWithoutConfirmedCopy() {
+    assertThat(
+            describeProblems(
+                StatusChecks.checkStatus(parseJson("{\"unconfirmedChannels\":[\"1f\"]}"))))
+        .endsWith("copies WARNING");
+  }
+
+  @Test
   void warnsAboutUnsavedPosts() {
     String status = "{\"channels\":{\"crew\":{\"caughtUp\":true,\"unsavedCount\":2}}}";
     assertThat(describeProblems(StatusChecks.checkStatus(parseJson(status))))

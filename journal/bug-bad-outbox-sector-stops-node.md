@@ -1,0 +1,13 @@
+# A bad sector in `outbox` or `state` prevents a start (open)
+
+- **Found by** the storage tester, a model, as a known issue. `storage/bad_outbox_sector_stops_node` shows it: the only holder exits, and its
+  intact log reaches nobody until the operator moves the file away.
+- **Cause.** The store opens only after it has replayed both files.
+- **Attempt.** [The patch](unreadable-device-files.patch) retries for 10 s, and then starts with a copy whose unreadable sectors are zeros.
+  It keeps the original, and a later start that can read an outbox adds its unsaved posts. The script passed with it.
+- **Why it was withdrawn.** The tester of fixes, a model, showed two worse bugs in it, each in two of two runs. After a read error during
+  one start, the author signed its posts in the order 1-3, 9-12, 4-8, for every follower (`storage/outbox_read_error_reorders_posts`).
+  `UNSAVED` was 0 with five stored posts in the unreadable file (`storage/unreadable_outbox_shows_zero_unsaved`). By reading, it also never
+  restores the values of `state`, which include revocations. The refusal to start loses nothing, and is the documented behavior.
+- **What a fix needs.** A mode that serves logs, but signs no post and no release until the file is readable or the operator abandons it.
+  Without `state`, that mode could still serve a revoked device.
