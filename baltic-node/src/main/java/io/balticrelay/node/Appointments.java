@@ -19,6 +19,15 @@ public final class Appointments {
    */
   public static String signAppointment(
       Authority authority, String channel, MemberId administrator, ChannelMembers roster) {
+    return signAppointment(authority, channel, administrator, roster, System.currentTimeMillis());
+  }
+
+  static String signAppointment(
+      Authority authority,
+      String channel,
+      MemberId administrator,
+      ChannelMembers roster,
+      long minVersion) {
     if (roster.version() == 0
         && (roster.members().isEmpty()
             || roster.unconfirmedMembers().contains(roster.administrator()))) {
@@ -35,8 +44,7 @@ public final class Appointments {
     }
     String kind = ChannelRoster.APPOINTMENT_KIND;
     ChannelId id = ChannelNames.toChannelId(channel);
-    long version =
-        authority.reserveVersion(id, Math.max(roster.version() + 1, System.currentTimeMillis()));
+    long version = authority.reserveVersion(id, Math.max(roster.version() + 1, minVersion));
     ByteString body = ChannelRoster.encodeRoster(roster);
     byte[] subject = Statement.encodeSubject(id, kind, administrator.value(), version, body);
     ByteString signature =

@@ -19,6 +19,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 
 /** One process of a real {@link BalticNode} on real files, in virtual time. */
 public final class VirtualNode {
@@ -39,6 +40,7 @@ public final class VirtualNode {
       VirtualProcess process,
       Transport transport,
       LongSupplier wallClockMillis,
+      Predicate<Path> isUnreadable,
       long seed) {
     Random random = new Random(seed);
     int segmentBytes = SEGMENT_BYTES[random.nextInt(SEGMENT_BYTES.length)];
@@ -69,7 +71,13 @@ public final class VirtualNode {
               MigrationListener listener)
               throws IOException {
             return SmallStores.openStore(
-                directory, self, segmentBytes, protocolExecutor, diskExecutor, listener);
+                directory,
+                self,
+                segmentBytes,
+                isUnreadable,
+                protocolExecutor,
+                diskExecutor,
+                listener);
           }
 
           @Override

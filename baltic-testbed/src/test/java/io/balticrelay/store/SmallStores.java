@@ -4,6 +4,7 @@ import io.balticrelay.protocol.identity.MemberId;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Executor;
+import java.util.function.Predicate;
 
 /** Gives tests in other packages a store whose few messages fill several segments and runs. */
 public final class SmallStores {
@@ -13,12 +14,19 @@ public final class SmallStores {
       Path directory,
       MemberId self,
       int segmentBytes,
+      Predicate<Path> isUnreadable,
       Executor protocolExecutor,
       Executor diskExecutor,
       MigrationListener listener)
       throws IOException {
     StoreLimits limits = new StoreLimits(segmentBytes, 2 * segmentBytes);
     return DiskStore.open(
-        new Disk(), directory, self, limits, protocolExecutor, diskExecutor, listener);
+        new ReadErrorDisk(isUnreadable),
+        directory,
+        self,
+        limits,
+        protocolExecutor,
+        diskExecutor,
+        listener);
   }
 }

@@ -9,6 +9,7 @@ import io.balticrelay.node.ChannelProgress;
 import io.balticrelay.protocol.channel.FetchPriority;
 import io.balticrelay.protocol.channel.SyncState;
 import io.balticrelay.protocol.identity.MemberId;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -33,6 +34,12 @@ final class Application {
   /** Identifies the running process, whose callbacks alone count, or is null. */
   private Object session;
 
+  /** The running process's store failures at the end of the last injected fault. */
+  private long expectedFailureCount;
+
+  /** The posts whose wait for a receipt an injected fault has ended. */
+  private final List<ModelPost> interruptedPosts = new ArrayList<>();
+
   Application(World world, Device device) {
     this.world = world;
     this.device = device;
@@ -45,6 +52,8 @@ final class Application {
 
   void onProcessStarted() {
     session = new Object();
+    expectedFailureCount = 0;
+    interruptedPosts.clear();
     deviceReader.startReading();
     for (ModelChannel channel : world.channels) {
       if (device.getFollowing(channel).isFollowed) {
@@ -55,6 +64,16 @@ final class Application {
       awaitSaved(world.posts.get(index));
     }
     pollStatus();
+  }
+
+  /** Repeats the calls that have failed. No further store failure is accepted. */
+  void endDiskFault() {
+    expectedFailureCount = world.awaitResult(device.getNode().getStatus()).storage().failureCount();
+    device.hasDiskFault = false;
+    deviceReader.resumeAfterDiskFault();
+    channelReaders.values().forEach(StreamReader::resumeAfterDiskFault);
+    interruptedPosts.forEach(this::awaitSaved);
+    interruptedPosts.clear();
   }
 
   void onProcessEnding() {
@@ -193,7 +212,7 @@ final class Application {
             && (!post.knownMembers.get(device.index)
                 || device.isRevoked
                 || device.getFollowing(post.channel).wasRemoved);
-    if (!(reason == Reason.NOT_A_MEMBER && mayLackMembership)) {
+    if (!(reason == Reason.NOT_A_MEMBER && mayLackMembership) && !device.isDiskFailure(failure)) {
       world.reportViolation("refused_post", "%s is refused: %s", post, failure);
     }
   }
@@ -206,6 +225,9 @@ final class Application {
           if (postSession != session
               || (failure instanceof BalticException refusal
                   && refusal.getReason() == Reason.CLOSED)) {
+            return;
+          } else if (device.isDiskFailure(failure)) {
+            interruptedPosts.add(post);
             return;
           }
           device.store.unsavedPosts.clear(post.index);
@@ -251,7 +273,7 @@ final class Application {
               checkState(channel, progress, wasDisconnected && device.isDisconnected);
             }
           }
-          if (status.storage().failureCount() > 0) {
+          if (status.storage().failureCount() > expectedFailureCount && !device.hasDiskFault) {
             world.reportViolation("store_failure", "%s has %s", device, status.storage());
           }
           device.getProcess().schedule(POLL_INTERVAL_MILLIS, this::pollStatus);

@@ -1,5 +1,6 @@
 package io.balticrelay.testbed.histories;
 
+import io.balticrelay.node.BalticException;
 import io.balticrelay.node.BalticNode;
 import io.balticrelay.node.NodeBuilder;
 import io.balticrelay.node.NodeListener;
@@ -9,6 +10,7 @@ import io.balticrelay.protocol.identity.DeviceClass;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.membership.MembershipConfig.Reachability;
 import io.balticrelay.protocol.overlay.NatType;
+import io.balticrelay.protocol.port.StoreException;
 import io.balticrelay.testbed.fleet.FileTrees;
 import io.balticrelay.testbed.simulator.engine.EventLoop;
 import io.balticrelay.testbed.simulator.engine.VirtualProcess;
@@ -22,6 +24,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -50,6 +53,11 @@ final class Device {
   boolean hasPostedWithWrongClock;
   boolean isRevoked;
   boolean isDisconnected;
+  long deviceStreamLostMillis = -1;
+  Predicate<Path> isUnreadable = path -> false;
+
+  /** Whether calls may fail because of an injected fault of the disk. */
+  boolean hasDiskFault;
 
   private final World world;
   private final EventLoop loop;
@@ -143,6 +151,7 @@ final class Device {
             process,
             new SimulatedTransport(host, process, id, new WireTap(world, this)),
             this::getWallTimeMillis,
+            path -> isUnreadable.test(path),
             world.random.nextLong());
     application.onProcessStarted();
   }
@@ -223,6 +232,19 @@ final class Device {
     backup = store.copyStore();
   }
 
+  /** Records the {@code contents} that a caller has copied to {@link #getBackupDirectory}. */
+  void setBackup(ModelStore contents) {
+    backup = contents;
+  }
+
+  /** Returns whether an injected fault of the disk explains {@code failure}. */
+  boolean isDiskFailure(Throwable failure) {
+    return hasDiskFault
+        && (failure instanceof StoreException
+            || (failure instanceof BalticException refusal
+                && refusal.getReason() == BalticException.Reason.DAMAGED));
+  }
+
   void discardBackup() {
     backup = null;
   }
@@ -240,11 +262,12 @@ final class Device {
     store.unsavedPosts.stream().forEach(post -> world.posts.get(post).mayBeReleased = true);
     store = usesBackup ? backup.copyStore() : new ModelStore();
     store.unsavedPosts.stream().forEach(post -> world.posts.get(post).isRestored = true);
+    store.concurrentPosts.stream().forEach(post -> world.posts.get(post).isRestored = true);
     storeReplacedMillis = world.getTimeMillis();
     followings.values().forEach(following -> following.behindMessageCount = -1);
   }
 
-  private Path getBackupDirectory() {
+  Path getBackupDirectory() {
     return directory.resolveSibling(this + "-backup");
   }
 

@@ -1,5 +1,8 @@
 package io.balticrelay.testbed.histories;
 
+import java.util.EnumSet;
+import java.util.Set;
+
 /** What a history may contain. Each seed enables a random subset, so rare pairs meet often. */
 enum Feature {
   RESTARTS,
@@ -17,5 +20,21 @@ enum Feature {
   MIGRATION,
   WRONG_CLOCKS,
   /** Several devices have the same error, so they confirm one another's clocks. */
-  SHARED_CLOCK_ERROR
+  SHARED_CLOCK_ERROR,
+  APPOINTMENTS,
+  /** A backup copies a store file by file while its node writes. */
+  CONCURRENT_BACKUPS,
+  LOST_STATE,
+  LOST_DERIVED_FILES,
+  READ_ERRORS,
+  SEGMENT_DAMAGE;
+
+  /** Lower seeds draw no feature from {@link #APPOINTMENTS} on, so they keep their workloads. */
+  static final long FIRST_EXTENDED_SEED = 1_000_000_000_000L;
+
+  static Set<Feature> getCandidates(long seed) {
+    return seed < FIRST_EXTENDED_SEED
+        ? EnumSet.range(RESTARTS, SHARED_CLOCK_ERROR)
+        : EnumSet.allOf(Feature.class);
+  }
 }

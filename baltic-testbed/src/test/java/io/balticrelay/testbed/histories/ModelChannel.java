@@ -9,7 +9,7 @@ final class ModelChannel {
   final String name;
 
   /** Null in an open channel. */
-  final Device administrator;
+  Device administrator;
 
   final List<ModelPost> posts = new ArrayList<>();
   long policyVersion;

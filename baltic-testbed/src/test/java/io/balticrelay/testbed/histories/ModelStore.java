@@ -18,12 +18,16 @@ final class ModelStore {
   /** The posts that a stream has delivered, with their offsets in their channels. */
   final Map<Integer, Long> offsets = new HashMap<>();
 
+  /** The own posts that were made while a backup copied this store. It may have any of them. */
+  final BitSet concurrentPosts = new BitSet();
+
   ModelStore copyStore() {
     ModelStore copy = new ModelStore();
     copy.ownPosts.or(ownPosts);
     copy.unsavedPosts.or(unsavedPosts);
     copy.heldPosts.or(heldPosts);
     copy.offsets.putAll(offsets);
+    copy.concurrentPosts.or(concurrentPosts);
     return copy;
   }
 }

@@ -1,7 +1,9 @@
 package io.balticrelay.testbed.histories;
 
+import io.balticrelay.node.ChannelMembers;
 import io.balticrelay.node.HistoryQuery;
 import io.balticrelay.node.RetentionPolicies;
+import io.balticrelay.node.VirtualAppointments;
 import io.balticrelay.protocol.channel.FetchPriority;
 import io.balticrelay.testbed.workload.AccessLink;
 import io.balticrelay.testbed.workload.Event;
@@ -27,6 +29,8 @@ final class Operations {
   private final World world;
   private final List<Operation> weightedOperations = new ArrayList<>();
   private final int maxWrongClockCount;
+  private final DiskFaults diskFaults;
+  private final VirtualAppointments appointments;
   private Device lastDevice;
 
   private interface Operation {
@@ -35,6 +39,8 @@ final class Operations {
 
   Operations(World world) {
     this.world = world;
+    diskFaults = new DiskFaults(world, this::startPosts);
+    appointments = new VirtualAppointments(world.authority);
     lastDevice = world.devices.get(0);
     maxWrongClockCount = world.drawChance(0.5) ? 1 : world.devices.size();
     addOperation(null, 14, device -> world.awaitResult(postMessages(device, 4)));
@@ -59,6 +65,12 @@ final class Operations {
     addOperation(Feature.RETRIES, 4, this::retryPost);
     addOperation(Feature.WRONG_CLOCKS, 2, this::stepClock);
     addOperation(Feature.SHARED_CLOCK_ERROR, 1, device -> stepAllClocks());
+    addOperation(Feature.APPOINTMENTS, 2, this::appointAdministrator);
+    addOperation(Feature.CONCURRENT_BACKUPS, 2, diskFaults::copyRunningStore);
+    addOperation(Feature.CONCURRENT_BACKUPS, 2, this::replaceStore);
+    addOperation(Feature.LOST_STATE, 2, diskFaults::deleteStateFiles);
+    addOperation(Feature.LOST_DERIVED_FILES, 2, diskFaults::deleteDerivedFiles);
+    addOperation(Feature.READ_ERRORS, 2, diskFaults::injectTransientReadErrors);
   }
 
   private void addOperation(Feature feature, int weight, Operation operation) {
@@ -97,6 +109,11 @@ final class Operations {
     }
   }
 
+  /** See {@link DiskFaults#damageReplicatedStore}. */
+  boolean damageReplicatedStore(List<Device> onlineDevices) throws IOException {
+    return diskFaults.damageReplicatedStore(onlineDevices);
+  }
+
   /** Lets days pass, which costs no time while no process runs. */
   void skipDays() throws IOException {
     for (Device device : world.devices) {
@@ -127,8 +144,12 @@ final class Operations {
     return device.application.submitPosts(posts);
   }
 
-  private void killDuringPost(Device device) throws IOException {
+  private void startPosts(Device device) {
     CompletableFuture<Void> unused = postMessages(device, 4);
+  }
+
+  private void killDuringPost(Device device) throws IOException {
+    startPosts(device);
     world.runFor(world.drawLogUniform(100) - 1);
     device.killProcess();
   }
@@ -240,6 +261,43 @@ final class Operations {
     } else {
       world.awaitResult(
           channel.administrator.getNode().removeChannelMember(channel.name, device.id));
+    }
+  }
+
+  /** Appoints a member with its own roster, which may be stale. The members that it lacks leave. */
+  private void appointAdministrator(Device device) {
+    ModelChannel channel = world.drawElement(world.channels, ModelChannel::isPrivate);
+    if (channel == null
+        || device.isRevoked
+        || !device.getFollowing(channel).isFollowed
+        || !device.getFollowing(channel).isMember) {
+      return;
+    }
+    ChannelMembers roster = world.awaitResult(device.getNode().getChannelMembers(channel.name));
+    if (!roster.members().contains(device.id)) {
+      return;
+    }
+    List<Device> listed = roster.members().stream().map(world::getDevice).toList();
+    world.traceStep(
+        "%s replaces %s as administrator, with %s", device, channel.administrator, listed);
+    String appointment =
+        appointments.signAppointment(channel.name, device.id, roster, world.getTimeMillis());
+    channel.administrator = device;
+    for (Device other : world.devices) {
+      Following following = other.getFollowing(channel);
+      if (following.isMember && !listed.contains(other)) {
+        following.isMember = false;
+        following.wasRemoved = true;
+        following.announcedMillis = ModelPost.NEVER;
+      }
+    }
+    world.awaitResult(device.getNode().applyAppointment(channel.name, appointment));
+    // Whether an uncopied removal or readmission counts depends on its arrival, so the successor
+    // decides.
+    for (Device other : listed) {
+      if (other != device && !other.isRevoked && other.getFollowing(channel).wasRemoved) {
+        setMember(channel, other, other.getFollowing(channel).isMember);
+      }
     }
   }
 

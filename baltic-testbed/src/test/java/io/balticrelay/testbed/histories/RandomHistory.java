@@ -57,7 +57,7 @@ final class RandomHistory {
     SeededEntropy.seedThread(seed);
     try {
       RandomHistory history = new RandomHistory(world);
-      history.createDeployment(deviceCount);
+      history.createDeployment(deviceCount, Feature.getCandidates(seed));
       for (int round = 1; round <= ROUND_COUNT; round++) {
         history.runRound(round == ROUND_COUNT);
       }
@@ -80,9 +80,9 @@ final class RandomHistory {
         world.violations);
   }
 
-  private void createDeployment(int deviceCount) throws IOException {
+  private void createDeployment(int deviceCount, Set<Feature> candidates) throws IOException {
     double featureProbability = 0.25 + 0.4 * world.random.nextDouble();
-    for (Feature feature : Feature.values()) {
+    for (Feature feature : candidates) {
       if (world.drawChance(
           featureProbability * (feature == Feature.SHARED_CLOCK_ERROR ? 0.4 : 1))) {
         world.features.add(feature);
@@ -150,6 +150,9 @@ final class RandomHistory {
       requestAllHistory(onlineDevices);
     }
     new QuietPeriod(world, onlineDevices).runChecks();
+    if (operations.damageReplicatedStore(onlineDevices)) {
+      new QuietPeriod(world, onlineDevices).runChecks();
+    }
     boolean dependsOnDays =
         world.features.contains(Feature.RETENTION) || world.features.contains(Feature.SINCE);
     if (!isLast && world.drawChance(dependsOnDays ? 0.75 : 0.1)) {

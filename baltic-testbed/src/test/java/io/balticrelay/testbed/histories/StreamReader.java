@@ -5,6 +5,7 @@ import io.balticrelay.node.BalticException.Reason;
 import io.balticrelay.node.Cursor;
 import io.balticrelay.node.Message;
 import io.balticrelay.node.Subscription;
+import io.balticrelay.protocol.port.StoreException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -40,6 +41,7 @@ final class StreamReader {
   private Cursor cursor = Cursor.START;
   private long cursorMillis;
   private boolean mayHaveSkippedChannel;
+  private boolean hasDiskFailure;
   private Subscription subscription;
 
   StreamReader(World world, Device device, ModelChannel channel) {
@@ -49,10 +51,17 @@ final class StreamReader {
     isLive = world.drawChance(0.6);
   }
 
+  /** Subscribes again only after an error, so that a missed wake-up shows as a missing message. */
+  void resumeAfterDiskFault() {
+    if (hasDiskFailure) {
+      startReading();
+    }
+  }
+
   void startReading() {
+    hasDiskFailure = false;
     if (isLive) {
-      openSubscription();
-      readBatches(subscription, null);
+      subscribeAndRead(null);
     }
   }
 
@@ -73,11 +82,22 @@ final class StreamReader {
   void readToEnd() {
     if (!isLive) {
       CompletableFuture<Void> end = new CompletableFuture<>();
-      openSubscription();
-      readBatches(subscription, end);
+      subscribeAndRead(end);
       world.awaitResult(end);
       stopReading();
     }
+  }
+
+  private void subscribeAndRead(CompletableFuture<Void> end) {
+    try {
+      openSubscription();
+    } catch (StoreException e) {
+      if (!recoverFrom(e) && end != null) {
+        end.complete(null);
+      }
+      return;
+    }
+    readBatches(subscription, end);
   }
 
   private void openSubscription() {
@@ -103,8 +123,7 @@ final class StreamReader {
             messages.forEach(this::checkMessage);
             readBatches(source, end);
           } else if (failure != null && recoverFrom(failure)) {
-            openSubscription();
-            readBatches(subscription, end);
+            subscribeAndRead(end);
           } else if (end != null) {
             end.complete(null);
           }
@@ -113,6 +132,11 @@ final class StreamReader {
 
   /** Checks that {@code failure} has a cause, and returns whether the reader can go on. */
   private boolean recoverFrom(Throwable failure) {
+    if (device.isDiskFailure(failure)) {
+      world.traceStep("  %s at %s fails: %s", this, cursor, failure);
+      hasDiskFailure = true;
+      return false;
+    }
     if (!(failure instanceof BalticException refusal)
         || (refusal.getReason() != Reason.PRUNED
             && refusal.getReason() != Reason.OFFSET_MISMATCH)) {
@@ -122,7 +146,9 @@ final class StreamReader {
       return false;
     }
     world.traceStep("  %s at %s gets %s", this, cursor, refusal.getReason());
-    boolean mayBeReplaced = device.storeReplacedMillis >= cursorMillis;
+    boolean mayBeReplaced =
+        device.storeReplacedMillis >= cursorMillis
+            || (channel == null && device.deviceStreamLostMillis >= cursorMillis);
     if (refusal.getReason() == Reason.PRUNED) {
       world.prunedErrorCount++;
       if (world.posts.stream().noneMatch(this::mayBePrunedUnread)) {

@@ -1,0 +1,125 @@
+package io.balticrelay.store;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.MappedByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
+import java.nio.channels.ReadableByteChannel;
+import java.nio.channels.WritableByteChannel;
+import java.nio.file.OpenOption;
+import java.nio.file.Path;
+import java.util.function.Predicate;
+
+/** Real files whose reads fail while {@code isUnreadable} accepts their path. */
+final class ReadErrorDisk extends Disk {
+  private final Predicate<Path> isUnreadable;
+
+  ReadErrorDisk(Predicate<Path> isUnreadable) {
+    this.isUnreadable = isUnreadable;
+  }
+
+  @Override
+  FileChannel openFile(Path path, OpenOption... options) throws IOException {
+    return new ReadErrorChannel(path, super.openFile(path, options));
+  }
+
+  private final class ReadErrorChannel extends FileChannel {
+    private final Path path;
+    private final FileChannel file;
+
+    ReadErrorChannel(Path path, FileChannel file) {
+      this.path = path;
+      this.file = file;
+    }
+
+    @Override
+    public int read(ByteBuffer target, long position) throws IOException {
+      if (isUnreadable.test(path)) {
+        throw new IOException("Input/output error");
+      }
+      return file.read(target, position);
+    }
+
+    @Override
+    public int read(ByteBuffer target) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public long read(ByteBuffer[] targets, int offset, int length) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public int write(ByteBuffer source, long position) throws IOException {
+      return file.write(source, position);
+    }
+
+    @Override
+    public int write(ByteBuffer source) throws IOException {
+      return file.write(source);
+    }
+
+    @Override
+    public long write(ByteBuffer[] sources, int offset, int length) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void force(boolean includesMetadata) throws IOException {
+      file.force(includesMetadata);
+    }
+
+    @Override
+    public long size() throws IOException {
+      return file.size();
+    }
+
+    @Override
+    public FileChannel truncate(long size) throws IOException {
+      file.truncate(size);
+      return this;
+    }
+
+    @Override
+    public FileLock tryLock(long position, long size, boolean isShared) throws IOException {
+      return file.tryLock(position, size, isShared);
+    }
+
+    @Override
+    protected void implCloseChannel() throws IOException {
+      file.close();
+    }
+
+    @Override
+    public long position() {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public FileChannel position(long position) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public long transferTo(long position, long count, WritableByteChannel target) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public long transferFrom(ReadableByteChannel source, long position, long count) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public MappedByteBuffer map(MapMode mode, long position, long size) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public FileLock lock(long position, long size, boolean isShared) {
+      throw new UnsupportedOperationException();
+    }
+  }
+}
