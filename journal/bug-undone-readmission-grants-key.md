@@ -10,8 +10,8 @@
   is no key recipient for `saved`. An archive checks without the 8 s, since its visitors leave sooner.
 - **Rejected, by reasoning:** withdrawing the grant, as for credentials. The comparison that brings the appointment also sends the grant.
   Deferring the addition itself, since a stored addition in a backup would readmit a device that was removed later.
-- **Cost:** a round trip before the first grant, and 8 s after connecting. Other members grant as before. A sole member whose
-  connection ends sooner spreads the addition without the key.
+- **Cost:** a round trip before the first grant, and 8 s after connecting. Other members grant as before. A sole member's
+  grant to a credential [does not wait](bug-addition-spreads-without-key.md).
 - **Limit:** among devices that have all missed the appointment, the replaced administrator is the administrator. No rule can tell that
   from a partition without an appointment, in which K4 and K5 require the grant.
 - **Tests:** `PrivateKeyDurabilityTest#additionThatIsUndoneOfflineGrantsNoKey` and `#replacedAdministratorGrantsNoKeyToTheDeviceThatItAdds`.

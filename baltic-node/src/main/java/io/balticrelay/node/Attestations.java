@@ -7,12 +7,15 @@ import io.balticrelay.protocol.reconciliation.StatementSet;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +27,18 @@ import org.jspecify.annotations.Nullable;
 final class Attestations {
   /** The key is the term. The body lists each member's id and the version of its addition. */
   static final String KIND = StatementSet.PRIVATE_KIND_PREFIX + "attestation 1";
+
+  /**
+   * The first roster of a member that had none at the revocation, with the key and body of {@link
+   * #KIND}. It may have a late addition, so it counts only for its signer.
+   */
+  static final String FIRST_ROSTER_KIND = StatementSet.PRIVATE_KIND_PREFIX + "first roster 1";
+
+  /**
+   * The attestations that must omit a removed signer before its own is ignored. A single one may be
+   * that of a device which the revoked administrator has added in exchange.
+   */
+  private static final int MIN_REMOVAL_WITNESS_COUNT = 2;
 
   private static final int ENTRY_BYTES = 2 * Long.BYTES;
 
@@ -37,11 +52,7 @@ final class Attestations {
       if (signer == null || statement.key() != term || !isEligibleSigner.test(signer)) {
         continue;
       }
-      Map<MemberId, Long> versions = new HashMap<>();
-      ByteBuffer body = statement.body().asReadOnlyByteBuffer();
-      while (body.remaining() >= ENTRY_BYTES) {
-        versions.put(new MemberId(body.getLong()), body.getLong());
-      }
+      Map<MemberId, Long> versions = parseBody(statement);
       if (versions.containsKey(signer)) {
         versionsBySigner.put(signer, versions);
       }
@@ -54,45 +65,106 @@ final class Attestations {
     return ByteString.copyFrom(body.array());
   }
 
-  /** Returns whether there are attestations, and none has {@code member} at {@code minVersion}. */
+  static SortedMap<MemberId, Long> parseBody(Statement statement) {
+    SortedMap<MemberId, Long> versions = new TreeMap<>();
+    ByteBuffer body = statement.body().asReadOnlyByteBuffer();
+    while (body.remaining() >= ENTRY_BYTES) {
+      versions.put(new MemberId(body.getLong()), body.getLong());
+    }
+    return versions;
+  }
+
+  /** Returns the statement of {@code kind} that {@code signer} has made for {@code term}. */
+  static @Nullable Statement findStatement(
+      StatementSet source, String kind, MemberId signer, long term) {
+    return source.getStatements(kind).stream()
+        .filter(statement -> signer.equals(statement.getSignerId()) && statement.key() == term)
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Returns whether an attestation omits {@code member}, and none has it at {@code minVersion}. */
   boolean isRefuted(MemberId member, long minVersion) {
-    return !versionsBySigner.isEmpty()
-        && versionsBySigner.values().stream()
-            .noneMatch(versions -> versions.getOrDefault(member, -1L) >= minVersion);
+    return versionsBySigner.values().stream().anyMatch(versions -> !versions.containsKey(member))
+        && versionsBySigner.keySet().stream()
+            .noneMatch(signer -> hasAttested(signer, member, minVersion));
+  }
+
+  private boolean hasAttested(MemberId signer, MemberId member, long minVersion) {
+    return versionsBySigner.getOrDefault(signer, Map.of()).getOrDefault(member, -1L) >= minVersion;
   }
 
   /**
-   * Returns the members to which a chain of attestations leads from {@code self}, or null if there
-   * is no attestation. A device without one of its own takes the members on which all chains agree,
-   * and prefers the chains that include it.
+   * Returns the members to which a chain of attestations leads from {@code self}. It omits {@code
+   * self} if other members have attested, and all of them refuse it.
    *
    * @param inheritedMembers those that the appointment lists, and that need no attestation
    * @param minVersions for each other member, the version at which it was last readmitted, or 0
+   * @param firstRoster the own statement of {@link #FIRST_ROSTER_KIND}, which limits the result of
+   *     a device without an attestation
    */
-  @Nullable Set<MemberId> findAttestedMembers(
-      MemberId self, Set<MemberId> inheritedMembers, Map<MemberId, Long> minVersions) {
+  Set<MemberId> findAttestedMembers(
+      MemberId self,
+      Set<MemberId> inheritedMembers,
+      Map<MemberId, Long> minVersions,
+      @Nullable Statement firstRoster) {
+    Set<MemberId> witnesses = new HashSet<>(versionsBySigner.keySet());
+    witnesses.removeIf(
+        signer ->
+            signer.equals(self)
+                || !(inheritedMembers.contains(signer) || minVersions.containsKey(signer)));
     if (versionsBySigner.containsKey(self)) {
-      return followChains(self, inheritedMembers, minVersions);
+      Set<MemberId> members = followChains(Set.of(self), inheritedMembers, minVersions);
+      long minVersion = minVersions.getOrDefault(self, 0L);
+      if (!Collections.disjoint(witnesses, members)
+          && witnesses.stream().noneMatch(witness -> hasAttested(witness, self, minVersion))) {
+        members.remove(self);
+      }
+      return members;
     }
+    Set<MemberId> members = findCommonMembers(self, witnesses, inheritedMembers, minVersions);
+    if (firstRoster != null) {
+      Map<MemberId, Long> firstVersions = parseBody(firstRoster);
+      firstVersions
+          .entrySet()
+          .removeIf(
+              entry -> entry.getValue() < minVersions.getOrDefault(entry.getKey(), Long.MAX_VALUE));
+      members.retainAll(followChains(firstVersions.keySet(), inheritedMembers, minVersions));
+    }
+    return members;
+  }
+
+  /**
+   * Returns the members on which all chains agree, and prefers the chains that include {@code
+   * self}.
+   *
+   * @param witnesses the signers that the administrator has not removed
+   */
+  private Set<MemberId> findCommonMembers(
+      MemberId self,
+      Set<MemberId> witnesses,
+      Set<MemberId> inheritedMembers,
+      Map<MemberId, Long> minVersions) {
     List<Set<MemberId>> candidates = new ArrayList<>();
     for (MemberId signer : versionsBySigner.keySet()) {
-      candidates.add(followChains(signer, inheritedMembers, minVersions));
+      if (witnesses.contains(signer)
+          || witnesses.stream().filter(witness -> !hasAttested(witness, signer, 0)).count()
+              < MIN_REMOVAL_WITNESS_COUNT) {
+        candidates.add(followChains(Set.of(signer), inheritedMembers, minVersions));
+      }
     }
     if (candidates.stream().anyMatch(members -> members.contains(self))) {
       candidates.removeIf(members -> !members.contains(self));
     }
-    if (candidates.isEmpty()) {
-      return null;
-    }
-    Set<MemberId> commonMembers = new HashSet<>(candidates.get(0));
+    Set<MemberId> commonMembers = new HashSet<>(minVersions.keySet());
     candidates.forEach(commonMembers::retainAll);
     return commonMembers;
   }
 
   private Set<MemberId> followChains(
-      MemberId root, Set<MemberId> inheritedMembers, Map<MemberId, Long> minVersions) {
+      Set<MemberId> roots, Set<MemberId> inheritedMembers, Map<MemberId, Long> minVersions) {
     Set<MemberId> members = new HashSet<>(inheritedMembers);
-    members.add(root);
+    members.addAll(roots);
     Deque<MemberId> pendingSigners = new ArrayDeque<>(members);
     while (!pendingSigners.isEmpty()) {
       versionsBySigner

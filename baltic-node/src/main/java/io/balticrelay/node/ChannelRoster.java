@@ -60,6 +60,7 @@ final class ChannelRoster {
   private final long version;
   private final long highestSignedVersion;
   private final boolean hasUncopiedRemoval;
+  private final SortedMap<MemberId, Long> signedMemberVersions;
 
   /**
    * An addition or a removal.
@@ -158,8 +159,13 @@ final class ChannelRoster {
     entries.replaceAll(
         (member, entry) ->
             isRevoked.test(member) ? new Entry(term, KeyEpoch.Scope.REVOKED, false) : entry);
+    signedMemberVersions = getMemberVersions();
     if (isRevoked.test(administrator)) {
-      omitUnattestedMembers(self, changedMembers, attestations);
+      omitUnattestedMembers(
+          self,
+          changedMembers,
+          attestations,
+          Attestations.findStatement(source, Attestations.FIRST_ROSTER_KIND, self, term));
     }
     for (Statement publicKey : source.getStatements(PUBLIC_KEY_KIND)) {
       MemberId signer = publicKey.getSignerId();
@@ -268,7 +274,10 @@ final class ChannelRoster {
 
   /** Voids the additions that the administrator may have signed after its revocation. */
   private void omitUnattestedMembers(
-      MemberId self, Set<MemberId> changedMembers, List<Statement> attestations) {
+      MemberId self,
+      Set<MemberId> changedMembers,
+      List<Statement> attestations,
+      @Nullable Statement firstRoster) {
     Set<MemberId> inheritedMembers = new HashSet<>();
     Map<MemberId, Long> minVersions = new HashMap<>();
     for (MemberId member : getMembers()) {
@@ -280,9 +289,9 @@ final class ChannelRoster {
     }
     Set<MemberId> attestedMembers =
         new Attestations(attestations, term, this::isListed)
-            .findAttestedMembers(self, inheritedMembers, minVersions);
+            .findAttestedMembers(self, inheritedMembers, minVersions, firstRoster);
     for (MemberId member : minVersions.keySet()) {
-      if (attestedMembers != null && !attestedMembers.contains(member)) {
+      if (!attestedMembers.contains(member)) {
         entries.put(member, new Entry(term, OMITTED_VERSION, false));
       }
     }
@@ -365,6 +374,11 @@ final class ChannelRoster {
           }
         });
     return versions;
+  }
+
+  /** Like {@link #getMemberVersions}, but includes the additions that lack {@link Attestations}. */
+  SortedMap<MemberId, Long> getSignedMemberVersions() {
+    return signedMemberVersions;
   }
 
   /** Returns the version of the latest appointment, or 0. */

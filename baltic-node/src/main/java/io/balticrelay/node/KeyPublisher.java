@@ -51,23 +51,6 @@ final class KeyPublisher {
     return statements.getStatements(ChannelRoster.PUBLIC_KEY_KIND).stream().anyMatch(this::isOwn);
   }
 
-  boolean hasAttestation(long term) {
-    return statements.getStatements(Attestations.KIND).stream()
-        .anyMatch(statement -> isOwn(statement) && statement.key() == term);
-  }
-
-  /** The version keeps the attestation of a lost store from being replaced by an empty one. */
-  void publishAttestation(long term, Map<MemberId, Long> versionsByMember) {
-    statements.keepStatement(
-        Statement.sign(
-            authenticator,
-            channel,
-            Attestations.KIND,
-            term,
-            versionsByMember.size(),
-            Attestations.encodeBody(versionsByMember)));
-  }
-
   /** Takes a {@code body} from {@link ChannelRoster#encodeChange}. */
   void publishMember(MemberId member, long version, ByteString body) {
     addStatement(ChannelRoster.MEMBER_KIND, member.value(), version, body);

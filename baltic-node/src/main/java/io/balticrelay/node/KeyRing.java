@@ -216,9 +216,12 @@ final class KeyRing {
   }
 
   boolean needsGrant(KeyEpoch epoch, MemberId member) {
+    return !uncheckedMembers.contains(member) && lacksGrant(epoch, member);
+  }
+
+  private boolean lacksGrant(KeyEpoch epoch, MemberId member) {
     return roster.isMember(member)
         && !member.equals(self)
-        && !uncheckedMembers.contains(member)
         && !member.equals(epoch.creator())
         && !grants.getOrDefault(epoch.id(), Map.of()).containsKey(member);
   }
@@ -228,7 +231,7 @@ final class KeyRing {
     List<KeyEpoch> ungranted = new ArrayList<>(heads);
     ungranted.removeIf(
         head ->
-            !needsGrant(head, member)
+            !lacksGrant(head, member)
                 || credentialRecipients.getOrDefault(head.id(), Set.of()).contains(member));
     return ungranted;
   }

@@ -52,6 +52,7 @@ final class PrivateChannel {
   private final ChannelCrypto crypto;
   private final KeyVault vault;
   private final KeyPublisher publisher;
+  private final AttestationPublisher attestations;
   private final OwnRosterChanges ownChanges;
   private final UncheckedAdditions uncheckedAdditions;
   private final PrivateReader reader;
@@ -90,6 +91,14 @@ final class PrivateChannel {
             statements,
             engine.storeMonitor::recordFailure,
             this::invalidateState);
+    attestations =
+        new AttestationPublisher(id, statements, engine.authenticator, this::completeFirstRoster);
+    try {
+      // The attestation must have the roster that a lost store had.
+      copy.restoreStatements();
+    } catch (StoreException e) {
+      engine.storeMonitor.recordFailure(e); // publishChanges reads the file again.
+    }
     // A mere carrier may have received statements after a revocation, so it attests nothing.
     keyRing = createKeyRing(publisher.hasPublicKey() ? readRoster().getMemberVersions() : Map.of());
     reader = new PrivateReader(engine, id, crypto, copy, this::getKeyRing);
@@ -116,8 +125,7 @@ final class PrivateChannel {
     ChannelRoster roster = readRoster();
     if (roster.isRevoked(roster.getAdministrator())
         && !engine.revocations.isRevoked(self)
-        && !publisher.hasAttestation(roster.getTerm())) {
-      publisher.publishAttestation(roster.getTerm(), previousVersions);
+        && attestations.publishStatements(roster, previousVersions)) {
       roster = readRoster();
     }
     return vault.createKeyRing(roster, uncheckedAdditions.getMembers());
@@ -145,6 +153,9 @@ final class PrivateChannel {
 
   void setCaughtUp(boolean isCaughtUp) {
     refreshKeyRing();
+    if (isCaughtUp) {
+      completeFirstRoster();
+    }
     reader.setCaughtUp(isCaughtUp);
     if (ownChanges.hasStoredRemovals()) {
       updateAlarm.scheduleWithin(0);
@@ -255,6 +266,7 @@ final class PrivateChannel {
   /**
    * Posts that were saved while this device was the only member must not depend on it until a new
    * member follows. Their key therefore travels with the addition, under that member's credential.
+   * It waits for no roster check, since a removal withdraws such a grant.
    */
   private void publishCredentialGrants() {
     if (!keyRing.getRoster().isMember(self) || hasKeyRecipient()) {
@@ -434,6 +446,12 @@ final class PrivateChannel {
   /** Reports that the statements have just been compared with the carriers in reach. */
   void onRosterChecked() {
     uncheckedAdditions.confirmAllAdditions();
+    completeFirstRoster();
+  }
+
+  private void completeFirstRoster() {
+    refreshKeyRing();
+    attestations.completeFirstRoster();
   }
 
   /** Declares a key that excludes everybody who is known to have left, unless there is one. */

@@ -273,6 +273,103 @@ final class RosterChangeTest extends OfflineChannelFixture {
     assertThat(getMembers(successor).formerMembers()).containsExactly(OTHER_ID);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void memberThatFollowsAfterTheRevocationAcceptsNoLaterAddition(boolean isRestartedBeforeItsCheck)
+      throws IOException {
+    NodeEngine late = startEngine("late");
+    setMember(getId(late), true);
+    setMember(OTHER_ID, true);
+    revokeCreator(late);
+    awaitResult(new BalticNode(late).followChannel(channel));
+    // The first roster arrives in two steps.
+    addStatements(
+        late,
+        readStatements(creator).stream()
+            .filter(change -> change.key() != OTHER_ID.value())
+            .toList());
+    getMembers(late);
+    if (isRestartedBeforeItsCheck) {
+      addStatements(late, readStatements(creator));
+      getMembers(late);
+      late.stopNode(true);
+      late = startEngine("late");
+    } else {
+      copyAllStatements(creator, late);
+    }
+
+    copyAllStatements(startIntruder(), late);
+
+    assertThat(getMembers(late).members()).containsExactlyInAnyOrder(getId(late), OTHER_ID);
+  }
+
+  @Test
+  void deviceWithAVoidAdditionCannotPost() throws IOException {
+    NodeEngine member = startMember("member");
+    copyAllStatements(creator, member);
+    revokeCreator(member);
+    NodeEngine intruder = startIntruder();
+
+    copyAllStatements(member, intruder);
+
+    assertThat(getMembers(intruder).members()).containsExactly(getId(member));
+    assertThatThrownBy(() -> encryptPost(intruder)).hasMessageContaining("is not a member");
+  }
+
+  @Test
+  void staleAttestationOfARemovedDeviceRemovesNobody() throws IOException {
+    NodeEngine former = startMember("former");
+    copyAllStatements(creator, former);
+    setMember(getId(former), false);
+    NodeEngine first = startMember("first");
+    NodeEngine second = startMember("second");
+    copyAllStatements(creator, first);
+    copyAllStatements(creator, second);
+    NodeEngine successor = startFollower("successor");
+    List.of(former, first, second, successor).forEach(this::revokeCreator);
+
+    List.of(former, first, second).forEach(source -> copyAllStatements(source, successor));
+
+    assertThat(getMembers(successor).members())
+        .containsExactlyInAnyOrder(getId(first), getId(second));
+  }
+
+  @Test
+  void revokedAdministratorCannotDiscardAnAttestationByRemovingItsSigner() throws IOException {
+    NodeEngine member = startMember("member");
+    copyAllStatements(creator, member);
+    NodeEngine successor = startFollower("successor");
+    List.of(member, successor).forEach(this::revokeCreator);
+    setMember(getId(member), false);
+
+    List.of(member, startIntruder()).forEach(source -> copyAllStatements(source, successor));
+
+    assertThat(getMembers(successor).members()).isEmpty();
+  }
+
+  @Test
+  void attestationThatLacksTheRemovalRefutesNoReadmission() throws IOException {
+    NodeEngine successor = startMember("successor");
+    setMember(OTHER_ID, true);
+    copyAllStatements(creator, successor);
+    setMember(OTHER_ID, false);
+    setMember(OTHER_ID, true);
+    revokeCreator(successor);
+    appointAdministrator(successor, successor);
+
+    copyAllStatements(creator, successor);
+
+    assertThat(getMembers(successor).members()).contains(OTHER_ID);
+  }
+
+  /** Returns a device that gets its addition before the creator's revocation, and attests it. */
+  private NodeEngine startIntruder() throws IOException {
+    NodeEngine intruder = startMember("intruder");
+    copyAllStatements(creator, intruder);
+    revokeCreator(intruder);
+    return intruder;
+  }
+
   private NodeEngine startFollower(String name) throws IOException {
     NodeEngine engine = startEngine(name);
     awaitResult(new BalticNode(engine).followChannel(channel));

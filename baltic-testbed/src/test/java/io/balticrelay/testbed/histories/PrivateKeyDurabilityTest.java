@@ -42,6 +42,9 @@ class PrivateKeyDurabilityTest {
   /** Exceeds the timeouts of readers and of searches. */
   private static final int SETTLE_MILLIS = 90_000;
 
+  /** Less than the time online that a roster check requires. */
+  private static final int SHORT_CONNECTION_MILLIS = 5_000;
+
   private World world;
   private Device creator;
   private Device member;
@@ -207,6 +210,51 @@ class PrivateKeyDurabilityTest {
     world.runFor(SETTLE_MILLIS);
 
     assertThat(readTexts(newcomer)).containsExactly("secret");
+  }
+
+  @Test
+  void soleMembersAdditionCarriesTheKeyInAShortConnection() throws IOException {
+    saveText(creator, "first");
+    followChannel(member);
+    creator.setDisconnected(true);
+    addMember(member);
+    creator.setDisconnected(false);
+    world.runFor(SHORT_CONNECTION_MILLIS);
+    creator.killProcess();
+    world.runFor(SETTLE_MILLIS);
+
+    assertThat(readTexts(member)).containsExactly("first");
+  }
+
+  @Test
+  void soleMembersAdditionOfAFollowerThatIsUndoneOfflineGrantsNoKey() {
+    saveText(creator, "first");
+    followChannel(member);
+    creator.setDisconnected(true);
+    addMember(member);
+    world.awaitResult(creator.getNode().removeChannelMember(channel, member.id));
+    creator.setDisconnected(false);
+    world.runFor(SETTLE_MILLIS);
+
+    assertThat(readTexts(member)).isEmpty();
+  }
+
+  @Test
+  void formerFollowerWithoutItsStoreAttestsTheRosterOfItsFile() throws IOException {
+    addMember(member);
+    followChannel(member);
+    followChannel(newcomer);
+    world.awaitResult(member.getNode().unfollowChannel(channel));
+    member.closeProcess();
+    member.replaceStore(false);
+    member.startProcess(true);
+    world.awaitResult(member.getNode().applyRevocation(world.authority.revokeDevice(creator.id)));
+    addMember(newcomer);
+    followChannel(member);
+    member.bringOnline();
+    saveText(member, "secret");
+
+    assertThat(readTexts(newcomer)).isEmpty();
   }
 
   /** Leaves {@code newcomer} as a former member whose public key the others have. */
