@@ -1,11 +1,11 @@
 #!/usr/bin/env python3
-"""A member is offline while the administrator adds another and is later revoked; the two members then disagree on the roster for good.
+"""A member is offline while the administrator adds another and is later revoked; the added one is a former member until an appointment.
 
 Kind: wrong answer
 Trigger: plain use
 Promise: K2, K4, K5, K9 (nobody has removed the added member, and both members are online)
-Got: The returning member lists the added one as a former member and withholds the key of its saved post. The added member stays at
-    awaiting_key, and its stream also stops before its own later post. The control run keeps the first member online for the addition.
+Got: The returning member lists the added one as a former member and withholds the key of its saved post. The added member has
+    access=removed, and its own post gets 403. The control run keeps the first member online for the addition.
 Cause: Since e40f70d6, Attestations.findAttestedMembers follows only the chains from the own attestation. A link compares revocations
     before statements, so a returning member attests its old roster, however long before the revocation the addition had spread.
 Fix: The carriers also had the addition before the revocation, and could attest it. Or let the authority sign the roster with the revocation.
@@ -14,7 +14,7 @@ Fix: The carriers also had the addition before the revocation, and could attest 
 import sys
 
 from access_support import (
-    READ_TIMEOUT_S, add_devices, connect_nodes, describe_channel, poll_condition, require_promise, run_bug, wait_for_texts,
+    READ_TIMEOUT_S, add_devices, connect_nodes, describe_channel, poll_condition, require_promise, run_bug, send_post, wait_for_texts,
     wait_until_confirmed,
 )
 from audit_client import create_private_channel, follow_channel, get_roster, post_text, read_texts, run_authority_command, set_membership, wait_for_count
@@ -39,13 +39,13 @@ def run_revocation_splits_members(lab: Lab) -> str:
     wait_for_count(absent, channel, 1)
     post_text(absent, channel, "second")
     wait_for_count(added, channel, 2)
-    post_text(added, channel, "third")
+    status = send_post(added, channel, "third").status
     is_delivered = poll_condition(lambda: read_texts(added, channel) == ["first", "second", "third"], READ_TIMEOUT_S)
     summary = (
-        f"the added member reads {read_texts(added, channel)}, {describe_channel(added, channel)};"
+        f"the added member's post got {status}, and it reads {read_texts(added, channel)}, {describe_channel(added, channel)};"
         f" in the other member's roster is_member={added.id in get_roster(absent, channel)['members']}"
     )
-    require_promise(is_delivered, summary)
+    require_promise(status == 200 and is_delivered, summary)
     return summary
 
 

@@ -6,7 +6,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
@@ -40,6 +42,9 @@ final class DiskFaults {
 
   private final World world;
   private final Consumer<Device> postStarter;
+
+  /** The {@code .index} files of the segments that a step has damaged. */
+  private final Set<Path> requiredIndexFiles = new HashSet<>();
 
   /** Takes the {@code postStarter} that submits posts on a running device without waiting. */
   DiskFaults(World world, Consumer<Device> postStarter) {
@@ -98,7 +103,8 @@ final class DiskFaults {
     device.killProcess();
     double probability = world.drawChance(0.3) ? 1 : 0.3;
     for (Path file : listFiles(device, createMatcher(device, pattern))) {
-      if (world.drawChance(probability)) {
+      // A header that is lost in both files changes the offsets; see docs/storage.md.
+      if (world.drawChance(probability) && !requiredIndexFiles.contains(file)) {
         world.traceStep("%s loses %s", device, getStore(device).relativize(file));
         Files.delete(file);
         if (file.getParent().endsWith("device-stream")) {
@@ -178,6 +184,8 @@ final class DiskFaults {
           "%s has damage at byte %d of %s", device, position, getStore(device).relativize(file));
       bytes[position] = (byte) ~bytes[position];
       Files.write(file, bytes);
+      requiredIndexFiles.add(
+          file.resolveSibling(file.getFileName().toString().replace(".segment", ".index")));
     }
     device.hasDiskFault = true;
     device.bringOnline();
