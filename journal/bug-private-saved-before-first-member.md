@@ -21,7 +21,8 @@ stores those of 1,024 devices to which it has had a link (`StoredCredentials`), 
 ## What stays open
 
 If neither the author nor a carrier in reach has the member's credential, the post still depends on its author until the member follows
-(`#memberWithAnUnknownCredentialReadsASoleMembersPost`, expected to fail; `baltic channel list` marks that member).
+(`#memberWithAnUnknownCredentialReadsASoleMembersPost`, expected to fail; `baltic channel list` marks that member). Earlier releases
+stored no credentials, so that includes a device that has been absent since the upgrade.
 
 No fix exists for a device that has never connected. Until the author is lost, the others know only its id, a hash, so nothing that they
 store depends on its key. Afterwards the holders' files and the channel's name therefore let either every device decrypt, or none. The

@@ -250,6 +250,7 @@ final class PrivateChannel {
       for (ByteString sealedKey : copy.restoreStatements().sealedKeys()) {
         isKeyRingStale |= vault.addSealedKey(sealedKey);
       }
+      markRestoredAdditions();
       hasLoadedRosterFile = true;
     }
     publisher.publishPublicKey();
@@ -261,6 +262,20 @@ final class PrivateChannel {
     publishGrants(KeyRing::getOwnHeads);
     publishCredentialGrants();
     hasUnpublishedChanges = !areKeysStored;
+  }
+
+  /** A member that has its grants stays a key recipient, since its addition has had a check. */
+  private void markRestoredAdditions() {
+    refreshKeyRing();
+    for (Statement statement : copy.getRestoredStatements()) {
+      if (statement.kind().equals(ChannelRoster.MEMBER_KIND)
+          && self.equals(statement.getSignerId())
+          && statement.body().startsWith(ChannelRoster.ADDITION)
+          && !keyRing.findUngrantedHeads(new MemberId(statement.key())).isEmpty()) {
+        uncheckedAdditions.addRestoredMember(new MemberId(statement.key()));
+        isKeyRingStale = true;
+      }
+    }
   }
 
   /**

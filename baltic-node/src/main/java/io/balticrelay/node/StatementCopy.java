@@ -7,6 +7,7 @@ import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.port.StoreException;
 import io.balticrelay.protocol.reconciliation.Statement;
 import io.balticrelay.protocol.reconciliation.StatementSet;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -34,6 +35,7 @@ final class StatementCopy {
   /** What the file has or is to get. Null until the file has been read. */
   private @Nullable Contents latestContents;
 
+  private final List<Statement> restoredStatements = new ArrayList<>();
   private Set<Long> durableFingerprints = Set.of();
   private Runnable writeListener = () -> {};
   private boolean hasNewStatements = true;
@@ -87,11 +89,20 @@ final class StatementCopy {
       return latestContents;
     }
     Contents contents = readFile();
-    contents.statements().forEach(statements::keepStatement);
+    for (Statement statement : contents.statements()) {
+      if (statements.keepStatement(statement) == StatementSet.AddResult.ADDED) {
+        restoredStatements.add(statement);
+      }
+    }
     latestContents = contents;
     // An earlier session may have left them unwritten.
     startWrite(contents);
     return contents;
+  }
+
+  /** Returns the statements of the file that the store lacked. */
+  List<Statement> getRestoredStatements() {
+    return restoredStatements;
   }
 
   private Contents readFile() {

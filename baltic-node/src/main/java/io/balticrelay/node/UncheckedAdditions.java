@@ -49,6 +49,17 @@ final class UncheckedAdditions {
     requestCheck(member);
   }
 
+  /** Takes an addition that the store has lost, perhaps together with its value in the state. */
+  void addRestoredMember(MemberId member) {
+    try {
+      addMember(member);
+    } catch (StoreException e) {
+      // A full disk must not prevent the grant after the check.
+      failureListener.accept(e);
+      requestCheck(member);
+    }
+  }
+
   private void requestCheck(MemberId member) {
     long number = ++lastNumber;
     numbersByMember.put(member, number);

@@ -317,6 +317,24 @@ final class RosterChangeTest extends OfflineChannelFixture {
   }
 
   @Test
+  void successorReadmitsADeviceWhoseAdditionItHasMissed() throws IOException {
+    NodeEngine successor = startMember("successor");
+    copyAllStatements(creator, successor);
+    NodeEngine added = startMember("added");
+    copyAllStatements(creator, added);
+    List.of(successor, added).forEach(this::revokeCreator);
+    copyAllStatements(added, successor);
+    Post post = encryptPost(successor);
+    copyAllStatements(successor, added);
+    assertThat(isReadable(added, successor, post)).isFalse();
+
+    appointAdministrator(successor, successor);
+    awaitResult(new BalticNode(successor).addChannelMember(channel, getId(added)));
+
+    waitUntilReadable(successor, added, successor, post);
+  }
+
+  @Test
   void staleAttestationOfARemovedDeviceRemovesNobody() throws IOException {
     NodeEngine former = startMember("former");
     copyAllStatements(creator, former);

@@ -1,6 +1,7 @@
 package io.balticrelay.testbed.histories;
 
 import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.port.StoreException;
 import io.balticrelay.testbed.fleet.FileTrees;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -85,8 +86,16 @@ final class DiskFaults {
   }
 
   private void startPosts(Device device) {
-    postStarter.accept(
-        world.drawChance(0.5) ? device : world.drawElement(world.devices, Device::isRunning));
+    Device author =
+        world.drawChance(0.5) ? device : world.drawElement(world.devices, Device::isRunning);
+    try {
+      postStarter.accept(author);
+    } catch (StoreException e) {
+      // The application reads the roster before a private post.
+      if (!author.isDiskFailure(e)) {
+        throw e;
+      }
+    }
   }
 
   void deleteStateFiles(Device device) throws IOException {

@@ -213,6 +213,23 @@ class PrivateKeyDurabilityTest {
   }
 
   @Test
+  void replacedAdministratorGrantsNoKeyAfterTheLossOfItsStore() throws IOException {
+    saveSecretAfterARemoval();
+    creator.setDisconnected(true);
+    appointAdministrator(member);
+    addMember(newcomer);
+    creator.closeProcess();
+    creator.replaceStore(false);
+    creator.startProcess(true);
+    world.runFor(SETTLE_MILLIS);
+    creator.closeProcess();
+    creator.bringOnline();
+    world.runFor(SETTLE_MILLIS);
+
+    assertThat(readTexts(newcomer)).isEmpty();
+  }
+
+  @Test
   void soleMembersAdditionCarriesTheKeyInAShortConnection() throws IOException {
     saveText(creator, "first");
     followChannel(member);
