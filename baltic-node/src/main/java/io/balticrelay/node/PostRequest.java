@@ -1,6 +1,7 @@
 package io.balticrelay.node;
 
 import io.balticrelay.protocol.identity.Identifiers;
+import io.balticrelay.protocol.message.HeaderExtension;
 import io.balticrelay.protocol.message.Post;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -47,6 +48,12 @@ record PostRequest(Post post, @Nullable Long keyHash, @Nullable ChannelCrypto cr
         new Post(derivePostId(secretHash, post.payload(), crypto), post.payload()),
         secretHash,
         crypto);
+  }
+
+  /** Returns the post to store. The id has too few bits of the key to find it after a pruning. */
+  Post createPost(long postId) {
+    return new Post(
+        postId, keyHash == null ? null : HeaderExtension.createKeyHeader(keyHash), post.payload());
   }
 
   /** Returns whether {@code earlier} was posted with this request's id or idempotency key. */

@@ -11,6 +11,7 @@ import io.balticrelay.protocol.messaging.Messaging;
 import io.balticrelay.protocol.port.ChannelLog;
 import io.balticrelay.protocol.port.MessageStore.SyncCallback;
 import io.balticrelay.protocol.port.StoreException;
+import io.balticrelay.store.ChannelReader;
 import io.balticrelay.store.DiskStore;
 import java.nio.ByteBuffer;
 import java.util.AbstractList;
@@ -180,13 +181,19 @@ final class PostTracker {
         return candidateId;
       }
     }
-    Long legacyId = request.keyHash();
-    return legacyId != null
-            && store
-                .getReader(channel)
-                .hasPrunedPost(self, new Post(legacyId, request.post().payload()))
-        ? legacyId
-        : postId;
+    Long keyHash = request.keyHash();
+    if (keyHash == null) {
+      return postId;
+    }
+    ChannelReader reader = store.getReader(channel);
+    if (reader.hasPrunedPost(self, new Post(keyHash, request.post().payload()))) {
+      return keyHash;
+    } else if (reader.hasPrunedKeyConflict(keyHash, postId)) {
+      throw new BalticException(
+          Reason.KEY_CONFLICT,
+          "a message that retention has removed had the same idempotency key and a different payload");
+    }
+    return postId;
   }
 
   private Post openOwnPost(String channelName, Post stored) {
@@ -465,7 +472,7 @@ final class PostTracker {
       messaging.postMessage(
           channel,
           engine.privateChannels.sealDraft(
-              channelName, new Post(postIds[index], requests.get(index).post().payload())),
+              channelName, requests.get(index).createPost(postIds[index])),
           failure -> {
             if (failure != null) {
               promise.setFailure(classifyFailure(failure));

@@ -197,6 +197,23 @@ final class LogFixture {
         (name, log) -> log.addFloor(floor.withReason(reason), reason == FeedFloor.Reason.PRUNED));
   }
 
+  /** Returns the oldest post of the outbox, which then counts as saved. */
+  Post markDraftSaved(String channel) throws IOException, InterruptedException {
+    ChannelId id = ChannelId.fromName(channel);
+    List<Post> drafts = new ArrayList<>();
+    updateStore(
+        store -> {
+          drafts.addAll(store.getOutbox().getPendingPosts(id));
+          store
+              .getOutbox()
+              .markSaved(
+                  id,
+                  drafts.get(0).id(),
+                  List.of(new MemberId(1), new MemberId(2), new MemberId(3)));
+        });
+    return drafts.get(0);
+  }
+
   void pruneMessages(String... channels) throws IOException, InterruptedException {
     // The first call seals the active segment, and may leave it to the second.
     for (int index = 0; index < 2; index++) {

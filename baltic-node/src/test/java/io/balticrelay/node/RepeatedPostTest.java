@@ -22,7 +22,9 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -111,6 +113,57 @@ class RepeatedPostTest {
     PostReceipt receipt = startNode().postMessage("jobs", encodeText("inspection"), "key");
 
     assertThat(receipt.id().postId()).isEqualTo(legacyId);
+  }
+
+  @Test
+  void refusesKeyOfAPrunedPostOfTheFirstReleaseWithAnotherPayload() throws Exception {
+    long legacyId = PostRequest.fromKey(encodeText("passed"), "key").keyHash();
+    storeBranch(
+        DeviceIdentity.loadIdentity(dataDirectory),
+        "jobs",
+        new Post(legacyId, ByteBuffer.wrap(encodeText("passed"))));
+    new LogFixture(dataDirectory).pruneMessages("jobs");
+
+    assertKeyConflict(startNode().postMessage("jobs", encodeText("failed"), "key"));
+  }
+
+  @Test
+  void refusesKeyOfAPrunedPostOnlyWithAnotherPayload() throws Exception {
+    // The ids of these keys have the same high bits, so those cannot decide.
+    List<String> keys = findCollidingKeys();
+    MessageId firstId;
+    try (BalticNode node = startNode()) {
+      PostReceipt receipt = node.postMessage("jobs", encodeText("passed"), keys.get(0));
+      awaitResult(receipt.stored());
+      firstId = receipt.id();
+    }
+    LogFixture fixture = new LogFixture(dataDirectory);
+    storeBranch(DeviceIdentity.loadIdentity(dataDirectory), "jobs", fixture.markDraftSaved("jobs"));
+    fixture.pruneMessages("jobs");
+    BalticNode node = startNode();
+
+    assertKeyConflict(node.postMessage("jobs", encodeText("failed"), keys.get(0)));
+    awaitResult(node.postMessage("jobs", encodeText("failed"), keys.get(1)).stored());
+    PostReceipt retry = node.postMessage("jobs", encodeText("passed"), keys.get(0));
+    awaitResult(retry.stored());
+    assertThat(retry.id()).isEqualTo(firstId);
+  }
+
+  private static void assertKeyConflict(PostReceipt receipt) {
+    assertThat(catchThrowable(() -> awaitResult(receipt.stored())))
+        .hasMessageContaining("retention has removed had the same idempotency key");
+  }
+
+  private static List<String> findCollidingKeys() {
+    Map<Long, String> keysByHighBits = new HashMap<>();
+    for (int index = 0; ; index++) {
+      String key = "key-" + index;
+      long highBits = PostRequest.fromKey(new byte[0], key).keyHash() & ~PostRequest.PAYLOAD_MASK;
+      String earlier = keysByHighBits.put(highBits, key);
+      if (earlier != null) {
+        return List.of(earlier, key);
+      }
+    }
   }
 
   private static Post createPost(long id, long timestampMillis, Dependency... dependencies) {

@@ -474,6 +474,11 @@ public final class ChannelReader {
     return readLog((log, end, records) -> log.getTombstones().containsPost(author, post));
   }
 
+  /** Returns whether pruned own posts have {@code keyHash}, and none of them {@code postId}. */
+  public boolean hasPrunedKeyConflict(long keyHash, long postId) {
+    return readLog((log, end, records) -> log.getTombstones().hasKeyConflict(keyHash, postId));
+  }
+
   /** Returns the ids of this device's posts in the log, in an unsigned, inclusive range. */
   Set<Long> findOwnPostIds(long minPostId, long maxPostId) {
     return readLog(

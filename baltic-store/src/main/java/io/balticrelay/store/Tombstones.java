@@ -2,6 +2,7 @@ package io.balticrelay.store;
 
 import io.balticrelay.protocol.identity.Identifiers;
 import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.message.HeaderExtension;
 import io.balticrelay.protocol.message.Post;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -18,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * OFFSET  last offset, and for each offset up to it the prefix hash and the post id's low half
  * POST    a hash of the author, the post id and the content; of the author alone for a lost message
+ * KEY     the hash of an own post's idempotency key
+ * KEYED   the id of an own post with such a key
  * </pre>
  */
 final class Tombstones {
@@ -25,6 +28,8 @@ final class Tombstones {
 
   private static final long OFFSET = 0;
   private static final long POST = 1;
+  private static final long KEY = 2;
+  private static final long KEYED = 3;
   private static final long LOST_CONTENT_HASH = 0;
   private static final int KEY_LENGTH = 2;
   private static final int MAX_ROW_OFFSET_COUNT = 128;
@@ -81,7 +86,15 @@ final class Tombstones {
 
   /** Takes a value of {@link Post#hashContent}. */
   boolean containsPost(MemberId author, long contentHash) throws IOException {
-    long[] key = createPostRow(author.value(), contentHash);
+    return containsRow(createPostRow(author.value(), contentHash));
+  }
+
+  /** Implements {@link ChannelReader#hasPrunedKeyConflict}. */
+  boolean hasKeyConflict(long keyHash, long postId) throws IOException {
+    return containsRow(KEY, keyHash) && !containsRow(KEYED, postId);
+  }
+
+  private boolean containsRow(long... key) throws IOException {
     return findRow(run -> run.findRow(key)) != null;
   }
 
@@ -123,6 +136,9 @@ final class Tombstones {
             createPostRow(
                 extent.getAuthor(),
                 message == null ? LOST_CONTENT_HASH : message.getPost().hashContent()));
+        if (message != null && extent.getAuthor() == context.self().value()) {
+          addKeyRows(message.getPost(), rows);
+        }
       }
       while (offset < extent.getLastOffset()) {
         offset++;
@@ -153,6 +169,15 @@ final class Tombstones {
 
   private static long[] createPostRow(long author, long contentHash) {
     return new long[] {POST, Identifiers.mixBits(author) ^ contentHash};
+  }
+
+  /** Release 0.1.0 used the key's hash as the id, and wrote no header. */
+  private static void addKeyRows(Post post, List<long[]> rows) {
+    long keyHash = post.header() == null ? post.id() : HeaderExtension.getKeyHash(post.header());
+    if (keyHash != 0) {
+      rows.add(new long[] {KEY, keyHash});
+      rows.add(new long[] {KEYED, post.id()});
+    }
   }
 
   private static void moveOffsetRow(List<Long> words, long lastOffset, List<long[]> rows) {

@@ -51,6 +51,29 @@ public final class HeaderExtension {
     return header != null && !header.extension().isEmpty() && parseFields(header).getMayRepeat();
   }
 
+  /** Returns the header by which a submitted post passes the hash of its idempotency key. */
+  public static MessageHeader createKeyHeader(long keyHash) {
+    return new MessageHeader(0, 0, List.of(), 0, encodeKeyHash(keyHash));
+  }
+
+  /** Returns the hash of the post's idempotency key, or 0. */
+  public static long getKeyHash(@Nullable MessageHeader header) {
+    return header == null || header.extension().isEmpty() ? 0 : parseFields(header).getKeyHash();
+  }
+
+  /** Returns {@code extension} with the key hash of {@code source}, if that has one. */
+  public static ByteString copyKeyHash(@Nullable MessageHeader source, ByteString extension) {
+    long keyHash = getKeyHash(source);
+    return keyHash == 0 ? extension : extension.concat(encodeKeyHash(keyHash));
+  }
+
+  private static ByteString encodeKeyHash(long keyHash) {
+    return ReplicationSchema.HeaderExtension.newBuilder()
+        .setKeyHash(keyHash)
+        .build()
+        .toByteString();
+  }
+
   /** Returns the dependencies that were not yet saved when the message was posted. */
   public static List<Dependency> getUnsavedDependencies(@Nullable MessageHeader header) {
     if (header == null || header.extension().isEmpty()) {

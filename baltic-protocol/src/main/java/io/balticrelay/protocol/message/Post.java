@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * What an application posts.
  *
  * @param id unique among one author's posts in one channel, and signed into the message
- * @param header null in message format 1, and before the protocol has accepted the post
+ * @param header null in message format 1. Before the protocol has accepted the post, null or the
+ *     result of {@link HeaderExtension#createKeyHeader}
  * @param payload shared between threads: nobody changes its bytes, position or limit
  */
 public record Post(long id, @Nullable MessageHeader header, ByteBuffer payload) {

@@ -69,7 +69,9 @@ final class DraftHeaders {
                 header.clock(),
                 List.of(),
                 header.keyEpoch(),
-                HeaderExtension.encodeSaveState(unsaved, dependencies.size(), lengths)),
+                HeaderExtension.copyKeyHash(
+                    header,
+                    HeaderExtension.encodeSaveState(unsaved, dependencies.size(), lengths))),
             dependencies,
             HeaderExtension.getInheritedDependencies(header),
             HeaderExtension.isFrontierComplete(header) && dependencies.size() == all.size()));

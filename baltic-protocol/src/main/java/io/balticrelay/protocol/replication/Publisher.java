@@ -130,7 +130,9 @@ public final class Publisher {
             writer.getDraftClock(timestampMillis),
             List.of(),
             context.getPrivacyPolicy().isPrivate(channel) ? 1 : 0,
-            HeaderExtension.encodeSaveState(unsaved, dependencies.size(), savedLengths));
+            HeaderExtension.copyKeyHash(
+                post.header(),
+                HeaderExtension.encodeSaveState(unsaved, dependencies.size(), savedLengths)));
     boolean isWhole = order.isWholeFrontier(channel, dependencies);
     Post draft =
         post.withHeader(
