@@ -11,6 +11,7 @@ import io.balticrelay.protocol.port.Ports;
 import io.balticrelay.protocol.port.StoreException;
 import io.balticrelay.protocol.port.Transport;
 import io.balticrelay.protocol.reconciliation.StatementSet;
+import io.balticrelay.protocol.retention.StoreUpgrade;
 import io.balticrelay.store.DiskStore;
 import io.balticrelay.transport.DeviceKeys;
 import io.balticrelay.transport.socket.SocketSettings;
@@ -135,6 +136,10 @@ final class NodeEngine {
 
     NodeConfiguration configuration = new NodeConfiguration(settings.dataDirectory);
     followedChannels = new FollowedChannels(configuration);
+    runOnEventLoop(
+        () ->
+            StoreUpgrade.loadUpgrade(
+                store, followedChannels.getAll().values(), scheduler.getWallTimeMillis()));
 
     List<InetSocketAddress> configuredContacts =
         new ArrayList<>(configuration.updateAddedContacts(settings.contacts));

@@ -6,11 +6,8 @@ import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.FeedFloor;
 import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.protocol.port.ChannelLog;
-import io.balticrelay.protocol.port.MessageStore;
 import io.balticrelay.protocol.port.StateStore;
-import io.balticrelay.protocol.wire.WireReader;
-import io.balticrelay.protocol.wire.WireWriter;
-import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.function.BiConsumer;
 
 /**
@@ -20,10 +17,6 @@ import java.util.function.BiConsumer;
 final class FloorGaps {
   private static final String OPENED_KEY = "opened";
 
-  /** In the device's state: when a store without {@link #OPENED_KEY} was upgraded, or 0. */
-  private static final String UPGRADE_KEY = "floor-gaps-upgrade";
-
-  private static final long UPGRADE_MILLIS = 60_000;
   private static final long COVER_MILLIS = RetentionPolicy.DAY_MILLIS / 2;
 
   private final Channel channel;
@@ -31,7 +24,7 @@ final class FloorGaps {
   private final ChannelLog log;
   private final RetentionProof proof;
 
-  /** The value of {@link #UPGRADE_KEY}. */
+  /** The value of {@link StoreUpgrade#timeMillis}. */
   private final long upgradeMillis;
 
   /** The wall time of the last gap or of the first opening, or -1. */
@@ -46,30 +39,17 @@ final class FloorGaps {
     this.context = channel.getContext();
     this.log = channel.getLog();
     StateStore state = context.getStore().getChannelState(channel.getId());
-    upgradeMillis = loadUpgradeMillis();
-    boolean isUpgrade =
-        upgradeMillis != 0
-            && Math.abs(context.getWallTimeMillis() - upgradeMillis) < UPGRADE_MILLIS;
+    StoreUpgrade upgrade =
+        StoreUpgrade.loadUpgrade(
+            context.getStore(), List.of(channel.getId()), context.getWallTimeMillis());
+    upgradeMillis = upgrade.timeMillis();
+    boolean isUpgrade = upgrade.followedChannels().contains(channel.getId());
     if (channel.getRole() == Channel.Role.FOLLOWER
         && log.getAppendPosition() == 0
         && state.readValue(OPENED_KEY) == null) {
       lastGapMillis = isUpgrade ? -1 : context.getWallTimeMillis();
       context.tryStoreOperation(() -> state.writeValue(OPENED_KEY, new byte[1]));
     }
-  }
-
-  /** Returns the value of {@link #UPGRADE_KEY}, which the first call on a store writes. */
-  private long loadUpgradeMillis() {
-    MessageStore store = context.getStore();
-    byte[] stored = store.getState().readValue(UPGRADE_KEY);
-    if (stored != null) {
-      return WireReader.decodeValue(ByteBuffer.wrap(stored), WireReader::readLong);
-    }
-    boolean hasMessages = store.listLogs().stream().anyMatch(id -> store.getLogBytes(id) > 0);
-    long timeMillis = hasMessages ? context.getWallTimeMillis() : 0;
-    byte[] value = WireWriter.encodeValue(writer -> writer.writeLong(timeMillis));
-    context.tryStoreOperation(() -> store.getState().writeValue(UPGRADE_KEY, value));
-    return timeMillis;
   }
 
   /** Forgets the last gap, which the log may have lost. */
