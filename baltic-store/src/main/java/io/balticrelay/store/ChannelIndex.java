@@ -197,10 +197,14 @@ final class ChannelIndex {
   /** Returns whether the gap of {@code extent} is not between two messages of one feed. */
   synchronized boolean isLeadingGap(Extent extent) throws IOException {
     Feed feed = getFeed(new MemberId(extent.getAuthor()));
+    Branch branch = feed.getBranches().get(extent.getBranch());
+    // A gap before a message of a later branch also covers the gaps within other feeds.
+    boolean isFirstBranch =
+        branch.getIndex() == 0
+            || (extent.getCount() == 0 && !feed.hadMessagesBefore(branch.getStartPosition()));
     // The history below the first branch's floor is on later branches.
     return extent.isDeferredGap()
-        || (extent.getBranch() == 0
-            && !feed.hadMessagesBelow(feed.getBranches().get(0), extent.getPosition()));
+        || (isFirstBranch && !feed.hadMessagesBelow(branch, extent.getPosition()));
   }
 
   /** Returns the chain that leads to {@code head}, or null if that is not available. */

@@ -209,6 +209,12 @@ final class DiskChannelLog implements ChannelLog, Syncable, Closeable {
   }
 
   @Override
+  public boolean hasHeldMessages(MemberId author) {
+    return Objects.requireNonNull(
+        readFeed(author, (feed, records) -> feed.hadMessagesBefore(Long.MAX_VALUE)));
+  }
+
+  @Override
   public void readRanges(
       List<RangeQuery> queries, int maxPayloadBytes, Consumer<List<RangeResult>> callback) {
     List<RangeQuery> snapshot = new ArrayList<>(queries);

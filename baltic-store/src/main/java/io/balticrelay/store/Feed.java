@@ -124,6 +124,12 @@ final class Feed {
                     && other.getStartPosition() < position);
   }
 
+  /** Returns whether a branch that began before {@code position} has or had a message. */
+  boolean hadMessagesBefore(long position) {
+    return branches.stream()
+        .anyMatch(branch -> !branch.isEmpty() && branch.getStartPosition() < position);
+  }
+
   /** Returns the first messages after those gaps within the feed that have no offset. */
   Set<Long> findSequencesAfterUnmarkedGaps() {
     Set<Long> sequences = new HashSet<>();

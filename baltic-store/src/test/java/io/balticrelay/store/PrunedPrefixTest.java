@@ -189,6 +189,19 @@ class PrunedPrefixTest extends SmallStoreFixture {
     assertThat(listGaps()).filteredOn(store.getReader()::isLeadingGap).containsExactly(4L);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void showsGapOfRaisedFloorToReaderFromStartOnlyAfterMessage(int messageCount) throws IOException {
+    store.getLog().addFloor(createPrunedFloor(1), false);
+    store.appendSingly(feed.subList(1, 1 + messageCount));
+    store.getLog().addFloor(createPrunedFloor(4), true);
+    store.appendSingly(List.of(feed.get(4)));
+    store.rebuildIndex();
+
+    assertThat(listGaps()).containsExactly(messageCount + 1L);
+    assertThat(store.getReader().isLeadingGap(messageCount + 1L)).isEqualTo(messageCount == 0);
+  }
+
   private FeedFloor createPrunedFloor(int sequence) {
     return feed.get(sequence - 1).toFloor().withReason(FeedFloor.Reason.PRUNED);
   }

@@ -79,6 +79,11 @@ public interface ChannelLog {
   /** Returns the number of the feed's branches, of which each floor has begun one. */
   int countBranches(MemberId author);
 
+  /** Returns whether the log holds a message of {@code author}, or has pruned or lost one. */
+  default boolean hasHeldMessages(MemberId author) {
+    return countBranches(author) > 0;
+  }
+
   /** Returns whether the feed has fewer than {@link #MAX_BRANCH_COUNT} branches. */
   default boolean canAddBranch(MemberId author) {
     return countBranches(author) < MAX_BRANCH_COUNT;

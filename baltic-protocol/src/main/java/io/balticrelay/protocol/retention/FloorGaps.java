@@ -75,18 +75,24 @@ final class FloorGaps {
    * @param isFeedEnd whether no peer is known to have a successor of the floor
    */
   void addFloor(FeedFloor floor, boolean isFeedEnd, BiConsumer<Boolean, Boolean> writer) {
-    boolean isKnownFeed = log.countBranches(floor.credential().getMemberId()) > 0;
-    boolean isInner = isKnownFeed && !isFeedEnd;
+    MemberId author = floor.credential().getMemberId();
+    boolean isKnownFeed = log.countBranches(author) > 0;
+    boolean followsMessage = log.hasHeldMessages(author);
+    // A feed that has only lower floors is as new to readers as an unknown one.
+    boolean isWithinFeed = followsMessage || floor.sequence() <= channel.getFeedEnd(author);
+    boolean isInner = isWithinFeed && !isFeedEnd;
     boolean isRecent = isRecent(lastGapMillis);
     boolean followsInnerGap = isRecent && innerGapPosition == log.getAppendPosition();
     boolean isUnread =
         floor.isPruned() && isUnread(floor) && (isKnownFeed || !precedesUpgradedLog(floor));
     boolean isGap = isUnread && !(isInner ? followsInnerGap : isRecent);
     long previousOffset = log.getLastOffset();
-    writer.accept(isGap, isUnread && isKnownFeed && isFeedEnd);
+    writer.accept(isGap, isUnread && isWithinFeed && isFeedEnd);
     boolean isAdded = log.getLastOffset() > previousOffset;
     lastGapMillis = isAdded ? context.getWallTimeMillis() : lastGapMillis;
-    innerGapPosition = followsInnerGap || (isAdded && isInner) ? log.getAppendPosition() : -1;
+    // A reader from the start skips a gap that follows no message, so that covers no other feed.
+    innerGapPosition =
+        followsInnerGap || (isAdded && isInner && followsMessage) ? log.getAppendPosition() : -1;
   }
 
   /**

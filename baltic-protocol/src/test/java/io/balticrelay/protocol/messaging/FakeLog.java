@@ -209,6 +209,12 @@ final class FakeLog implements ChannelLog {
   }
 
   @Override
+  public boolean hasHeldMessages(MemberId author) {
+    return Stream.concat(messages.keySet().stream(), prunedPositions.stream())
+        .anyMatch(position -> position.author().equals(author));
+  }
+
+  @Override
   public PrefixIndex<FeedPosition> getFloorEnds() {
     Map<MemberId, FeedPosition> ends = new HashMap<>();
     for (FeedPosition floor : floors.keySet()) {
