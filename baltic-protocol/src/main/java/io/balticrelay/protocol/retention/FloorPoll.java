@@ -25,13 +25,15 @@ final class FloorPoll {
    * @param floor null for the feed's first message
    * @param clock the clock of the message at the polled position, if {@code isHeld}
    * @param timestampMillis its timestamp, likewise
+   * @param isExpired see {@link FloorResponse.Answer}
    */
   record Vote(
       ChannelPeer peer,
       boolean isHeld,
       @Nullable FeedFloor floor,
       long clock,
-      long timestampMillis) {
+      long timestampMillis,
+      boolean isExpired) {
     boolean isPruned() {
       return floor != null && floor.isPruned();
     }
@@ -123,7 +125,13 @@ final class FloorPoll {
                           : isCoveredBy(floor, index, !floor.isPruned()));
           if (isValid) {
             votes.add(
-                new Vote(peer, answer.isHeld(), floor, answer.clock(), answer.timestampMillis()));
+                new Vote(
+                    peer,
+                    answer.isHeld(),
+                    floor,
+                    answer.clock(),
+                    answer.timestampMillis(),
+                    answer.isExpired()));
           }
         });
     votes.sort(

@@ -347,7 +347,13 @@ final class FloorSelector {
    * then would only deliver old messages after newer ones.
    */
   private boolean isShownEnded(FeedFloor floor, FloorPoll.Vote vote) {
-    boolean isConfirmed = provisionalFloors.getSoleWitness(floor) == null;
+    MemberId soleWitness = provisionalFloors.getSoleWitness(floor);
+    // A holder that is about to prune the message is a second witness.
+    boolean isConfirmed =
+        soleWitness == null
+            || (vote.isExpired()
+                && !vote.peer().getId().equals(soleWitness)
+                && provisionalFloors.hasSuccessor(floor));
     return vote.isHeld()
         && (isConfirmed || (vote.clock() > 0 && context.getNetworkClock().isSettled()))
         && ((isConfirmed && !proof.isPeriodExtended())

@@ -121,11 +121,35 @@ final class FloorServer {
                         FeedFloor floor =
                             found == null ? null : describeFloor(found, request.sinceMillis());
                         boolean isIncomplete = found != null && floor == null;
-                        callback.accept(
-                            new FloorResponse.Answer(
-                                true, clock, timestampMillis, floor, isIncomplete, contentHash));
+                        checkExpiry(
+                            position,
+                            clock,
+                            isExpired ->
+                                callback.accept(
+                                    new FloorResponse.Answer(
+                                        true,
+                                        clock,
+                                        timestampMillis,
+                                        floor,
+                                        isIncomplete,
+                                        contentHash,
+                                        isExpired)));
                       });
                 }));
+  }
+
+  /** Passes {@link FloorResponse.Answer#isExpired} of a held message to {@code callback}. */
+  private void checkExpiry(FeedPosition position, long clock, Consumer<Boolean> callback) {
+    long periodMillis = proof.getCurrentPeriodMillis();
+    if (clock > 0 || periodMillis == 0) {
+      callback.accept(false);
+      return;
+    }
+    log.findFloor(
+        position,
+        Long.MAX_VALUE,
+        holdingTimes.estimatePositionHeldFor(periodMillis),
+        expired -> callback.accept(expired != null && expired.getPosition().equals(position)));
   }
 
   private FloorResponse.Answer findUnheldAnswer(FeedPosition position, long sinceMillis) {

@@ -77,6 +77,11 @@ final class RetentionProof {
     return true;
   }
 
+  /** Returns the period of the current policy, or 0 if retention is off. */
+  long getCurrentPeriodMillis() {
+    return current == null ? 0 : current.getPeriodMillis();
+  }
+
   /** Returns whether devices may have pruned messages that the current policy keeps. */
   boolean isPeriodExtended() {
     return current != null

@@ -43,6 +43,8 @@ final class FakeLog implements ChannelLog {
   /** Runs at the start of {@link #findFloor}, which a real log executes on another thread. */
   Runnable floorSearchHook = () -> {};
 
+  boolean isPruningEnabled = true;
+
   LongPredicate isUnsaved = postId -> false;
 
   /** The number of floors that were added as gaps. */
@@ -412,7 +414,7 @@ final class FakeLog implements ChannelLog {
       if (message.position.author().equals(self) && isUnsaved.test(message.post.id())) {
         return;
       }
-      if (message.rangeIndex < position) {
+      if (isPruningEnabled && message.rangeIndex < position) {
         messages.remove(message.position);
         payloadBytes -= message.post.payload().remaining();
         prunedPositions.add(message.position);

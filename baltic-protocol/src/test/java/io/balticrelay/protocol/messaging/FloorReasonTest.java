@@ -582,6 +582,50 @@ class FloorReasonTest extends RetentionFleet {
   }
 
   @Test
+  void marksNoGapForNewFollowerWhoseFloorIsRaisedBeforeFirstMessage() {
+    List<Long> recentIds = createPrunedHistory();
+    FakeDevice phone = fleet.addFollower(DeviceClass.PHONE);
+    Hash hash = author.getLog().getRanges().get(0).getLastHash();
+    phone
+        .getLog()
+        .addFloor(
+            new FeedFloor(
+                author.authenticator.getCredential(), 1, hash, 1, 1, FeedFloor.Reason.PRUNED),
+            false);
+
+    fleet.linkToAll(phone, laptops);
+    fleet.advanceTime(10_000);
+
+    assertThat(phone.getLog().getPostIds()).isEqualTo(recentIds);
+    assertThat(phone.getLog().gapCount).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void fetchesUntimedHistoryAfterSuccessorsOnlyIfUnexpiredOnHolder(boolean isExpired) {
+    List<VerifiedRange> untimed = fleet.extendFeed(author.authenticator, null, 3, 10);
+    FakeDevice lateHolder = addLinkedPhone();
+    setRetention(1, 7);
+    FakeFleet.storeRanges(isExpired ? List.of(lateHolder) : List.of(), untimed);
+    skipMillis(3_600_000);
+    lateHolder.disconnect();
+    FakeFleet.storeRanges(laptops, untimed);
+    skipMillis(3_600_000);
+    lateHolder.getLog().isPruningEnabled = false;
+    skipDays(8);
+    postMessages(2);
+    FakeDevice phone = addFollowerOf(laptops.get(1));
+    fleet.advanceTime(20_000);
+    assertThat(phone.getLog().getMessageCount()).isEqualTo(2);
+    FakeFleet.storeRanges(isExpired ? List.of() : List.of(lateHolder), untimed);
+
+    fleet.linkDevices(phone, lateHolder);
+    fleet.advanceTime(10_000);
+
+    assertThat(phone.getLog().getMessageCount()).isEqualTo(isExpired ? 2 : 5);
+  }
+
+  @Test
   void keepsOrderIfVersionOfPolicyThatTurnsRetentionOffIsNoTime() {
     setRetention(1, 7);
     postMessages(3);
