@@ -146,6 +146,19 @@ final class DiskChannelLog implements ChannelLog, Syncable, Closeable {
   }
 
   @Override
+  public long getMaxTimestamp(MemberId author) {
+    Long timestampMillis =
+        tryReadFeed(
+            author,
+            (feed, records) ->
+                feed.getBranches().stream()
+                    .mapToLong(Branch::getMaxTimestamp)
+                    .max()
+                    .orElse(Long.MAX_VALUE));
+    return timestampMillis == null ? Long.MAX_VALUE : timestampMillis;
+  }
+
+  @Override
   public @Nullable MessageHeader getNewestHeader() {
     LogPrefix end = log.getIndex().getEnd();
     return end.newestClock() == 0
@@ -195,6 +208,12 @@ final class DiskChannelLog implements ChannelLog, Syncable, Closeable {
   }
 
   @Override
+  public boolean hasHeldMessages(MemberId author) {
+    return Objects.requireNonNull(
+        readFeed(author, (feed, records) -> feed.hadMessagesBefore(Long.MAX_VALUE)));
+  }
+
+  @Override
   public int countBranches(MemberId author) {
     Integer branchCount = tryReadFeed(author, (feed, records) -> feed.getBranches().size());
     return branchCount == null ? 0 : branchCount;
@@ -206,12 +225,6 @@ final class DiskChannelLog implements ChannelLog, Syncable, Closeable {
     List<MessageRange> ranges =
         readFirstRange(new RangeQuery(head, firstSequence, lastSequence), maxPayloadBytes).ranges();
     return ranges.isEmpty() ? null : ranges.get(0);
-  }
-
-  @Override
-  public boolean hasHeldMessages(MemberId author) {
-    return Objects.requireNonNull(
-        readFeed(author, (feed, records) -> feed.hadMessagesBefore(Long.MAX_VALUE)));
   }
 
   @Override

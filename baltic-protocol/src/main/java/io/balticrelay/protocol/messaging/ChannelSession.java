@@ -285,6 +285,11 @@ final class ChannelSession
   }
 
   @Override
+  public boolean isOfferedBy(ChannelPeer peer, FeedPosition head) {
+    return catchUp.isOfferedBy(peer, head);
+  }
+
+  @Override
   public List<FeedPosition> getOfferedHeads() {
     return catchUp.getOfferedHeads();
   }

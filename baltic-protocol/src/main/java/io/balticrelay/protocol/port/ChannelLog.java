@@ -61,6 +61,14 @@ public interface ChannelLog {
   /** Returns the credential of {@code author}, or null if the log has no message or floor of it. */
   @Nullable Credential getCredential(MemberId author);
 
+  /**
+   * Returns an upper bound on the timestamps of the messages and floors of {@code author}, or
+   * {@link Long#MAX_VALUE} if none is known.
+   */
+  default long getMaxTimestamp(MemberId author) {
+    return Long.MAX_VALUE;
+  }
+
   /** Returns the timestamp and clock of the header with the highest clock, even if it is pruned. */
   @Nullable MessageHeader getNewestHeader();
 

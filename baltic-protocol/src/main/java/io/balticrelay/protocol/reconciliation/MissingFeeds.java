@@ -561,7 +561,9 @@ final class MissingFeeds {
         longest = head;
       }
     }
-    if (longest == null) {
+    // The successors of a feed that ends before since may be excluded.
+    if (longest == null
+        || channel.getLog().getMaxTimestamp(longest.author()) < channel.getSinceMillis()) {
       return List.of();
     }
     MissingFeed feed = createFeed(longest);

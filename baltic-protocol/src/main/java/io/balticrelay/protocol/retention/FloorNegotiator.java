@@ -111,6 +111,12 @@ public final class FloorNegotiator implements OfferFilter {
     /** Returns whether an unexpired offer has {@code head}. */
     boolean isOffered(FeedPosition head);
 
+    /** Returns whether {@code peer} offers the sequence number of {@code head} or a later one. */
+    boolean isOfferedBy(ChannelPeer peer, FeedPosition head);
+
+    /** Returns the distinct heads of the unexpired offers. */
+    List<FeedPosition> getOfferedHeads();
+
     void onFloorAdded(MemberId author);
 
     void startComparison(ChannelPeer peer);
@@ -160,14 +166,15 @@ public final class FloorNegotiator implements OfferFilter {
   }
 
   /**
-   * Excludes the older history of feeds that the log lacks. Returns true for a lower value, which
-   * extends the history.
+   * Excludes the older messages that the log lacks. Returns true for a lower value, which extends
+   * the history.
    */
   public boolean setSinceMillis(long newSinceMillis) {
     boolean isExtended = newSinceMillis < provisionalFloors.getSinceMillis();
     if (newSinceMillis != provisionalFloors.getSinceMillis()) {
       provisionalFloors.setSinceMillis(newSinceMillis);
       restartPolls();
+      pollOfferedHeads();
       runMaintenance();
     }
     return isExtended;
@@ -240,12 +247,29 @@ public final class FloorNegotiator implements OfferFilter {
       addQuery(peer, head);
       return false;
     }
-    if (barrier.isDeferred(peer, head.author())) {
-      boolean isNew = !queries.containsKey(head);
-      addQuery(peer, head).isDeferredOffer |= isNew;
+    if (barrier.isDeferred(peer, head.author()) || selector.mayExcludeBacklog(head)) {
+      deferOffer(peer, head);
       return false;
     }
     return true;
+  }
+
+  private void deferOffer(ChannelPeer peer, FeedPosition head) {
+    boolean isNew = !queries.containsKey(head);
+    FloorQuery query = addQuery(peer, head);
+    query.isDeferredOffer |= isNew;
+    query.mayExcludeBacklog |= selector.mayExcludeBacklog(head);
+  }
+
+  /** Polls about the admitted offers, whose download a higher {@code since} may shorten. */
+  private void pollOfferedHeads() {
+    for (FeedPosition head : host.getOfferedHeads()) {
+      if (selector.mayExcludeBacklog(head)) {
+        channel.getPeers().stream()
+            .filter(peer -> host.isOfferedBy(peer, head))
+            .forEach(peer -> deferOffer(peer, head));
+      }
+    }
   }
 
   @Override
@@ -658,6 +682,11 @@ public final class FloorNegotiator implements OfferFilter {
     if (query.announcers.stream().noneMatch(finished::hasAnswered)) {
       queries.put(position, query);
       return;
+    }
+    if (query.mayExcludeBacklog) {
+      // After a failed write, the backlog is fetched.
+      context.tryStoreOperation(
+          () -> selector.excludeBacklog(position, query, finished.getVotes(index)));
     }
     List<FloorPoll.Vote> votes = finished.getVotes(index);
     long feedEnd = channel.getFeedEnd(position.author());

@@ -20,8 +20,11 @@ final class FloorQuery {
   /** Whether a peer waits for this device to acknowledge the position. */
   boolean isAcknowledgementAwaited;
 
-  /** Whether only the {@link ReturnBarrier} has withheld the position. */
+  /** Whether the position is an offer of a known feed, which is admitted after any poll. */
   boolean isDeferredOffer;
+
+  /** Whether {@code since} may exclude messages between the feed's end and the position. */
+  boolean mayExcludeBacklog;
 
   /** The value in the request that the votes answer. */
   long sinceMillis;

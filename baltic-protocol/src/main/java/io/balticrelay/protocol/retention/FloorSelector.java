@@ -78,12 +78,49 @@ final class FloorSelector {
    * no further feed.
    */
   long getSinceMillis(FeedPosition position, FloorQuery query) {
+    return getSinceMillis(position, query.isOpenFloor);
+  }
+
+  private long getSinceMillis(FeedPosition position, boolean isOpenFloor) {
     long sinceMillis = provisionalFloors.getSinceMillis(position.author());
     return sinceMillis == 0
-            || (provisionalFloors.isSinceFromWrongClock() && !query.isOpenFloor)
+            || (provisionalFloors.isSinceFromWrongClock() && !isOpenFloor)
             || log.countBranches(position.author()) >= MAX_SINCE_BRANCH_COUNT
         ? 0
         : sinceMillis;
+  }
+
+  /** Returns whether {@code since} may exclude the missing predecessors of {@code head}. */
+  boolean mayExcludeBacklog(FeedPosition head) {
+    long sinceMillis = getSinceMillis(head, false);
+    return sinceMillis > 0
+        && channel.getRole() == Channel.Role.FOLLOWER
+        && head.sequence() > channel.getFeedEnd(head.author()) + 1
+        && log.getMaxTimestamp(head.author()) < sinceMillis;
+  }
+
+  /**
+   * Adds the floor of {@code since} that {@code votes} decide above the end of a known feed.
+   *
+   * @throws StoreException if a write fails
+   */
+  void excludeBacklog(FeedPosition head, FloorQuery query, List<FloorPoll.Vote> votes) {
+    votes.removeIf(vote -> !isValidVote(vote, query));
+    if (votes.isEmpty() || !mayExcludeBacklog(head)) {
+      return;
+    }
+    FloorPoll.Vote chosen = selectVote(votes, false);
+    FeedFloor floor = chosen.floor();
+    if (floor != null
+        && !floor.isPruned()
+        && floor.sequence() > channel.getFeedEnd(head.author())
+        && context.getAuthenticator().isTrusted(floor.credential())) {
+      putFloor(
+          floor,
+          floor.sequence() >= head.sequence(),
+          query.sinceMillis,
+          findSoleWitness(chosen, votes, head.author()));
+    }
   }
 
   /** Returns where to start fetching an admitted head that is not above the log's floors, or 0. */

@@ -32,6 +32,7 @@ import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
+import java.util.stream.Stream;
 
 /** A channel log in memory. */
 final class FakeLog implements ChannelLog {
@@ -153,6 +154,16 @@ final class FakeLog implements ChannelLog {
   }
 
   @Override
+  public long getMaxTimestamp(MemberId author) {
+    return Stream.concat(
+            getHeads(author).stream().map(head -> toFloor(messages.get(head))),
+            getFloors(author).stream())
+        .mapToLong(FeedFloor::timestampMillis)
+        .max()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  @Override
   public MessageHeader getNewestHeader() {
     return newestHeader;
   }
@@ -205,15 +216,15 @@ final class FakeLog implements ChannelLog {
   }
 
   @Override
-  public int countBranches(MemberId author) {
-    return Math.max(
-        getHeads(author).size(), floorCounts.getOrDefault(author, getFloors(author).size()));
-  }
-
-  @Override
   public boolean hasHeldMessages(MemberId author) {
     return Stream.concat(messages.keySet().stream(), prunedPositions.stream())
         .anyMatch(position -> position.author().equals(author));
+  }
+
+  @Override
+  public int countBranches(MemberId author) {
+    return Math.max(
+        getHeads(author).size(), floorCounts.getOrDefault(author, getFloors(author).size()));
   }
 
   @Override
