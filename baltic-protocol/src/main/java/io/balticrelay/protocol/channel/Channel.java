@@ -29,6 +29,7 @@ public final class Channel {
   private SyncState syncState = SyncState.UNKNOWN;
   private FetchPriority priority = FetchPriority.NORMAL;
   private long sinceMillis;
+  private long acknowledgementCount;
   private long savedSequence;
   private boolean isExpectingBacklog;
   private boolean hasBacklog;
@@ -298,6 +299,15 @@ public final class Channel {
   public long getFeedEnd(MemberId author) {
     FeedFloor floor = findHighestFloor(author);
     return Math.max(getFeedLength(author), floor == null ? 0 : floor.sequence());
+  }
+
+  /** Returns the number of acknowledgements that this device has sent since the opening. */
+  long getAcknowledgementCount() {
+    return acknowledgementCount;
+  }
+
+  public void recordAcknowledgement() {
+    acknowledgementCount++;
   }
 
   public boolean isFloor(FeedPosition position) {

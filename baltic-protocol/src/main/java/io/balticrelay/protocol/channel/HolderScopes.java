@@ -18,14 +18,23 @@ import java.util.TreeSet;
  * member of a level joins its scope while it has a peer below the level. The channel is connected,
  * so every component of the level has such a member, and the level becomes connected. A member
  * below the level that has no peer in it registers as an archive of the scope, so that its messages
- * reach the level. A channel whose carriers hold everything uses no scope.
+ * reach the level. The level visits a registration once, so a member that forwards no new messages
+ * registers again after it has signed or acknowledged one. A channel whose carriers hold everything
+ * uses no scope.
  */
 public final class HolderScopes {
   /** A scope is kept for this long after its condition ends, since peers come and go. */
   private static final int LINGER_MILLIS = 60_000;
 
+  /** The minimum time between two registrations as an archive of one scope. */
+  private static final int RENEWAL_INTERVAL_MILLIS = 15_000;
+
+  private final Map<ChannelId, Registration> registrations = new TreeMap<>();
   private final Map<ChannelId, Long> carriedUntilMillis = new TreeMap<>();
   private final Map<ChannelId, Long> archivedUntilMillis = new TreeMap<>();
+
+  /** A channel's values when this device last registered as an archive of its scope. */
+  private record Registration(long timeMillis, long ownFeedLength, long acknowledgementCount) {}
 
   /** The carriers whose history starts no later than a given time. */
   private enum Level {
@@ -146,12 +155,31 @@ public final class HolderScopes {
         }
         if (level.isArchiveNeeded(channel)) {
           archivedUntilMillis.put(scope, nowMillis + LINGER_MILLIS);
+          if (level == Level.NEW_MESSAGES) {
+            withdrawStaleRegistration(channel, scope, nowMillis);
+          }
         }
       }
     }
     carriedUntilMillis.values().removeIf(untilMillis -> untilMillis < nowMillis);
     archivedUntilMillis.values().removeIf(untilMillis -> untilMillis < nowMillis);
+    registrations.keySet().retainAll(getArchivedScopes());
     return !previousCarried.equals(getCarriedScopes())
         || !previousArchived.equals(getArchivedScopes());
+  }
+
+  /** The next update registers again, under an archive id that no member has visited. */
+  private void withdrawStaleRegistration(Channel channel, ChannelId scope, long nowMillis) {
+    long ownFeedLength = channel.getFeedLength(channel.getContext().getSelf());
+    long acknowledgementCount = channel.getAcknowledgementCount();
+    Registration last =
+        registrations.putIfAbsent(
+            scope, new Registration(nowMillis, ownFeedLength, acknowledgementCount));
+    if (last != null
+        && nowMillis - last.timeMillis() >= RENEWAL_INTERVAL_MILLIS
+        && (last.ownFeedLength() != ownFeedLength
+            || last.acknowledgementCount() != acknowledgementCount)) {
+      archivedUntilMillis.remove(scope);
+    }
   }
 }

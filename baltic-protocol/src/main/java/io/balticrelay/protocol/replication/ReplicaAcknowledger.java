@@ -187,6 +187,7 @@ final class ReplicaAcknowledger {
     held.removeIf(
         position -> !isHeldOrExpired(position) || host.isHistoryExcluded(position.author()));
     if (!held.isEmpty() && !context.isRetiring()) {
+      channel.recordAcknowledgement();
       peer.sendFrame(
           Acknowledgement.signPositions(context.getAuthenticator(), channel.getId(), held));
     }
