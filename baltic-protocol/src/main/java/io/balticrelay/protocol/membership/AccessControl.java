@@ -29,6 +29,11 @@ final class AccessControl {
   private final ExpiringSet<MemberId> rejectedMembers;
   private @Nullable RevocationExchange exchange;
 
+  /** The summary of the set when it gained the revocation of this device. */
+  private @Nullable SetSummary ownRevocationSummary;
+
+  private boolean hasReceivedNotice;
+
   AccessControl(
       LocalMember self,
       SessionTable sessions,
@@ -47,9 +52,20 @@ final class AccessControl {
     dispatcher.setConnectionObserver(this::notifyIfRevoked);
     dispatcher.setDataHandler(exchange::onDataFrame);
     dispatcher.registerHandler(RevocationStep.class, exchange::onStep);
-    dispatcher.registerHandler(
-        RevocationNotice.class,
-        (session, notice) -> onRevocations(session, List.of(notice.revocation())));
+    dispatcher.registerHandler(RevocationNotice.class, this::onNotice);
+  }
+
+  private void onNotice(Session sender, RevocationNotice notice) {
+    onRevocations(sender, List.of(notice.revocation()));
+    hasReceivedNotice = ownRevocationSummary != null;
+  }
+
+  /**
+   * Returns whether this device's latest revocation is its own, and a peer has returned that one.
+   * Such a peer closes the link instead of reporting its set.
+   */
+  boolean isOwnRevocationConfirmed() {
+    return hasReceivedNotice && revocations.getSummary().equals(ownRevocationSummary);
   }
 
   RevocationExchange getExchange() {
@@ -108,6 +124,9 @@ final class AccessControl {
       }
     }
     PeerDescriptor own = self.getDescriptor();
+    if (members.contains(own.id())) {
+      ownRevocationSummary = revocations.getSummary();
+    }
     sessions.publishDescriptor(
         new PeerDescriptor(
             own.id(), own.deviceClass(), own.natType(), own.channels(), revocations.getSummary()));

@@ -75,7 +75,10 @@ public interface Membership {
    */
   void applyRevocation(Revocation revocation);
 
-  /** Returns whether a neighbor has reported the same revocations as this device has. */
+  /**
+   * Returns whether a neighbor has reported the same revocations as this device has, or has closed
+   * its link because the latest is this device's.
+   */
   boolean hasPeerWithEqualRevocations();
 
   /** Returns whether {@code member}, which may be this device, is known to be revoked. */

@@ -454,8 +454,10 @@ public final class MembershipService implements Membership, Overlay {
 
   @Override
   public boolean hasPeerWithEqualRevocations() {
-    return activeView.getLinks().stream()
-        .anyMatch(link -> link.getDescriptor().revocations().equals(access.getRevocationSummary()));
+    return access.isOwnRevocationConfirmed()
+        || activeView.getLinks().stream()
+            .anyMatch(
+                link -> link.getDescriptor().revocations().equals(access.getRevocationSummary()));
   }
 
   @Override

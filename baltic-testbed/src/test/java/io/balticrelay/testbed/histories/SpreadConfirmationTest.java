@@ -63,6 +63,15 @@ class SpreadConfirmationTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
+  void ownRevocationIsConfirmedOnlyOverAWorkingLink(boolean isWorking) {
+    setUplink(isWorking);
+    world.awaitResult(node.applyRevocation(world.authority.revokeDevice(world.devices.get(0).id)));
+
+    assertThat(world.awaitResult(node.confirmRevocations())).isEqualTo(isWorking);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
   void policyIsConfirmedOnlyByAPeerThatHasIt(boolean isWorking) {
     setUplink(isWorking);
     world.awaitResult(
