@@ -1,0 +1,130 @@
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.balticrelay.node.BalticNode;
+import io.balticrelay.node.Cursor;
+import io.balticrelay.node.Message;
+import io.balticrelay.node.Subscription;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeoutException;
+
+/**
+ * Runs one reader for each case in the arguments from the third on, until a line arrives on standard
+ * input. It then prints the offsets that each has received, as CASE=OFFSETS.
+ */
+public final class StageReads {
+  private static final int TIMEOUT_MILLIS = ClientSupport.IS_CONTROL ? 600_000 : 200;
+  private static final int WORK_MILLIS = 80;
+
+  private final List<Long> receivedOffsets = new CopyOnWriteArrayList<>();
+  private final Executor executor = Executors.newSingleThreadExecutor();
+  private final String caseName;
+  private final Subscription subscription;
+
+  private StageReads(String caseName, Subscription subscription) {
+    this.caseName = caseName;
+    this.subscription = subscription;
+  }
+
+  public static void main(String[] arguments) throws Exception {
+    BalticNode node = ClientSupport.createBuilder(arguments).start();
+    ClientSupport.waitUntilCaughtUp(node);
+    List<StageReads> readers = new ArrayList<>();
+    for (String caseName : List.of(arguments).subList(2, arguments.length)) {
+      readers.add(new StageReads(caseName, node.subscribe(ClientSupport.CHANNEL, Cursor.START)));
+    }
+    readers.forEach(reader -> new Thread(reader::readMessages).start());
+    ClientSupport.printValue("ready", true);
+    ClientSupport.readCommand();
+    readers.forEach(reader -> ClientSupport.printValue(reader.caseName, reader.receivedOffsets));
+    System.exit(0);
+  }
+
+  private void readMessages() {
+    while (true) {
+      try {
+        readBatch();
+      } catch (TimeoutException e) {
+        ClientSupport.sleepMillis(WORK_MILLIS);
+      } catch (InterruptedException | ExecutionException e) {
+        if (!(e.getCause() instanceof TimeoutException)) {
+          e.printStackTrace();
+          System.exit(2);
+        }
+      }
+    }
+  }
+
+  @SuppressWarnings("unchecked")
+  private void readBatch() throws InterruptedException, ExecutionException, TimeoutException {
+    CompletableFuture<List<Message>> read = subscription.readNext();
+    switch (caseName) {
+      case "apply" -> storeResult(read.thenApply(StageReads::decodeMessages));
+      case "applyAsync" -> {
+        // The application's other work occupies the executor for longer than some timeouts.
+        if (Math.random() < 0.3) {
+          executor.execute(() -> ClientSupport.sleepMillis(4 * WORK_MILLIS));
+        }
+        storeResult(read.thenApplyAsync(StageReads::decodeMessages, executor));
+      }
+      case "compose" ->
+          storeResult(
+              read.thenCompose(batch -> CompletableFuture.completedFuture(decodeMessages(batch))));
+      case "applyToEither" ->
+          storeResult(read.applyToEither(new CompletableFuture<>(), StageReads::decodeMessages));
+      case "applyThenLog" ->
+          storeResult(read.thenApply(StageReads::decodeMessages).whenComplete(StageReads::logFailure));
+      case "completeOnTimeout" ->
+          read.thenApply(StageReads::decodeMessagesSlowly)
+              .completeOnTimeout(List.of(), TIMEOUT_MILLIS, MILLISECONDS)
+              .thenAccept(receivedOffsets::addAll)
+              .get();
+      case "consumerTimeout" ->
+          read.thenApply(StageReads::decodeMessages)
+              .thenAccept(this::storeOffsetsSlowly)
+              .orTimeout(TIMEOUT_MILLIS, MILLISECONDS)
+              .get();
+      case "anyOfAfterTimeout" -> {
+        try {
+          storeResult(read.thenApply(StageReads::decodeMessages));
+        } catch (TimeoutException e) {
+          Object batch =
+              CompletableFuture.anyOf(subscription.readNext(), new CompletableFuture<>()).get();
+          receivedOffsets.addAll(decodeMessages((List<Message>) batch));
+        }
+      }
+      default -> throw new IllegalArgumentException("unknown case " + caseName);
+    }
+  }
+
+  private void storeResult(CompletableFuture<List<Long>> stage)
+      throws InterruptedException, ExecutionException, TimeoutException {
+    receivedOffsets.addAll(stage.get(TIMEOUT_MILLIS, MILLISECONDS));
+  }
+
+  private void storeOffsetsSlowly(List<Long> offsets) {
+    ClientSupport.sleepMillis(WORK_MILLIS);
+    receivedOffsets.addAll(offsets);
+  }
+
+  private static void logFailure(List<Long> offsets, Throwable failure) {
+    if (failure != null) {
+      failure.printStackTrace();
+    }
+  }
+
+  private static List<Long> decodeMessagesSlowly(List<Message> messages) {
+    List<Long> offsets = decodeMessages(messages);
+    ClientSupport.sleepMillis(WORK_MILLIS);
+    return offsets;
+  }
+
+  private static List<Long> decodeMessages(List<Message> messages) {
+    return messages.stream().map(Message::offset).toList();
+  }
+}
