@@ -36,14 +36,17 @@ final class HistoryReader {
     List<StoredMessage> messages = new ArrayList<>();
     boolean hasDamage = false;
     long payloadBytes = 0;
+    ConversationPosition lastAdded = null;
     int batchCount = Math.min(maxCount, MAX_BATCH_COUNT) + 1;
     for (ConversationPosition next = before; ; ) {
       List<OrderRow> rows = view.findNewest(next, batchCount, endPosition);
       for (OrderRow row : rows) {
-        if (messages.size() == maxCount) {
+        next = row.toConversationPosition();
+        if (next.equals(lastAdded)) {
+          continue; // A floor's branch has copies of the messages that follow a lost one.
+        } else if (messages.size() == maxCount) {
           return new HistoryPage(messages, true, hasDamage);
         }
-        next = row.toConversationPosition();
         Extent extent = view.getExtent(row.author(), row.branch(), row.sequence());
         Message message = records.readMessage(extent, row.sequence());
         hasDamage |= message == null;
@@ -57,6 +60,7 @@ final class HistoryReader {
             return new HistoryPage(messages, true, hasDamage);
           }
           messages.add(message.toStoredMessage(offset, view.getPrefixHash(offset)));
+          lastAdded = next;
         }
       }
       if (rows.size() < batchCount) {
@@ -72,7 +76,7 @@ final class HistoryReader {
       Message message =
           records.readMessage(
               view.getExtent(row.author(), row.branch(), row.sequence()), row.sequence());
-      if (message != null) {
+      if (message != null && !positions.contains(message.getPosition())) {
         positions.add(message.getPosition());
       }
     }

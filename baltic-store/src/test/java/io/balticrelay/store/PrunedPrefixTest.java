@@ -149,6 +149,9 @@ class PrunedPrefixTest extends SmallStoreFixture {
       assertThat(listGaps()).containsExactly(2L);
       assertThat(store.getReader().isLeadingGap(2)).isFalse();
       assertThat(readPostIds(2)).containsExactly(3L, 4L, 5L, 6L);
+      assertThat(store.getReader().readHistory(null, 99, 99_999).messages())
+          .extracting(StoredMessage::offset)
+          .containsExactly(6L, 5L, 4L, 3L, 1L);
       store.rebuildIndex();
     }
   }

@@ -229,11 +229,31 @@ final class OwnFeed {
         head = new Head(channel.getId(), position.sequence(), post);
         heads.put(position, head);
       }
-      if (head != null && !head.isMerged && !position.equals(excluded)) {
+      if (head != null
+          && !head.isMerged
+          && !position.equals(excluded)
+          && !precedesPrunedDamage(position)) {
         dependencies.add(head.dependency);
       }
     }
     return dependencies;
+  }
+
+  /**
+   * Such a head is no fork: only the loss of its successor, which peers have pruned, exposes it.
+   */
+  private boolean precedesPrunedDamage(FeedPosition head) {
+    long nextSequence = head.sequence() + 1;
+    if (log.getDamagedFeedLength(self) < nextSequence
+        || !log.isBelowFloor(new FeedPosition(self, nextSequence, Hash.ZERO))) {
+      return false;
+    }
+    try {
+      return log.getDamagedSpans().stream()
+          .anyMatch(span -> span.author().equals(self) && span.firstSequence() == nextSequence);
+    } catch (StoreException e) {
+      return false; // The store has reported it.
+    }
   }
 
   /**

@@ -68,6 +68,7 @@ final class FakeLog implements ChannelLog {
   private final Map<FeedPosition, FeedFloor> floors = new LinkedHashMap<>();
   private final Set<FeedPosition> prunedPositions = new HashSet<>();
   private final Map<MemberId, Integer> floorCounts = new HashMap<>();
+  private final List<DamagedSpan> damagedSpans = new ArrayList<>();
   private byte[] retentionProof = {};
   private MessageHeader newestHeader;
   private long payloadBytes;
@@ -109,6 +110,19 @@ final class FakeLog implements ChannelLog {
   @Override
   public long getDamagedFeedLength(MemberId author) {
     return damagedFeedLengths.getOrDefault(author, 0L);
+  }
+
+  @Override
+  public List<DamagedSpan> getDamagedSpans() {
+    return damagedSpans;
+  }
+
+  /** Marks the message at {@code position} as lost, which makes its predecessor a further head. */
+  void markLost(FeedPosition position) {
+    MemberId author = position.author();
+    damagedSpans.add(new DamagedSpan(author, position.sequence(), position.sequence()));
+    damagedFeedLengths.put(author, getHeads(author).get(0).sequence());
+    updateHeads(author, list -> list.add(messages.remove(position).previous));
   }
 
   void truncateRanges(int rangeCount) {

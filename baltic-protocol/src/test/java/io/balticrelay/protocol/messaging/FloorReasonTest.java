@@ -582,6 +582,29 @@ class FloorReasonTest extends RetentionFleet {
   }
 
   @Test
+  void namesNoPredecessorOfLostAndPrunedMessageAsFork() {
+    setRetention(1, 7);
+    postMessages(3);
+    FakeLog log = author.getLog();
+    VerifiedRange lost = log.getRanges().get(1);
+    log.markLost(lost.getEnd());
+    log.addFloor(
+        new FeedFloor(
+            author.authenticator.getCredential(),
+            2,
+            lost.getLastHash(),
+            1,
+            1,
+            FeedFloor.Reason.PRUNED),
+        false);
+
+    long postId = author.postMessage();
+    fleet.advanceTime(500);
+
+    assertThat(log.readPost(log.findOwnPost(postId)).header().dependencies()).isEmpty();
+  }
+
+  @Test
   void marksNoGapForNewFollowerWhoseFloorIsRaisedBeforeFirstMessage() {
     List<Long> recentIds = createPrunedHistory();
     FakeDevice phone = fleet.addFollower(DeviceClass.PHONE);
