@@ -17,7 +17,8 @@ final class Branch {
 
   // The flags' word. Its lowest bit is unused: format 3 set it below a floor of any reason.
   private static final int TIMESTAMP_SHIFT = 2;
-  private static final long TIMESTAMP_MASK = (1L << 58) - 1;
+  private static final long TIMESTAMP_MASK = (1L << 56) - 1;
+  private static final int KIND_SHIFT = 58;
   private static final int REASON_SHIFT = 60;
   private static final long SUPERSEDED_FLAG = 1L << 62;
 
@@ -67,6 +68,27 @@ final class Branch {
   /** The last message that is intact with all its predecessors, or -1 if the parent's is not. */
   private long lastIntactSequence;
 
+  private Kind kind = Kind.NORMAL;
+
+  /** For whom a branch holds its messages. */
+  enum Kind {
+    NORMAL(0),
+    /** Only for peers: the application has excluded the messages, and they have no offsets. */
+    HIDDEN(1),
+    /** Only for readers: it gives offsets to the messages of a hidden branch. */
+    COPY(2);
+
+    final int code;
+
+    Kind(int code) {
+      this.code = code;
+    }
+
+    static Kind fromCode(int code) {
+      return code == HIDDEN.code ? HIDDEN : code == COPY.code ? COPY : NORMAL;
+    }
+  }
+
   /** Creates an empty branch. */
   Branch(int index, int parent, long firstSequence, long startPosition, long maxTimestamp) {
     this.index = index;
@@ -83,6 +105,7 @@ final class Branch {
     long flags = words.get();
     branch.isSuperseded = (flags & SUPERSEDED_FLAG) != 0;
     branch.originReason = FeedFloor.Reason.fromCode((int) (flags >>> REASON_SHIFT) & 3);
+    branch.kind = Kind.fromCode((int) (flags >>> KIND_SHIFT) & 3);
     branch.isAfterGap = (flags & 2) != 0;
     branch.isFloorMigrated = (flags & MIGRATED_FLAG) != 0;
     branch.floorTimestamp = ((flags >>> TIMESTAMP_SHIFT) & TIMESTAMP_MASK) - 1;
@@ -102,6 +125,7 @@ final class Branch {
             (isSuperseded ? SUPERSEDED_FLAG : 0)
                 | (isFloorMigrated ? MIGRATED_FLAG : 0)
                 | ((long) originReason.code << REASON_SHIFT)
+                | ((long) kind.code << KIND_SHIFT)
                 | ((floorTimestamp + 1) << TIMESTAMP_SHIFT)
                 | (isAfterGap ? 2 : 0))
         .put(floorSequence)
@@ -113,6 +137,14 @@ final class Branch {
 
   int getIndex() {
     return index;
+  }
+
+  Kind getKind() {
+    return kind;
+  }
+
+  void setKind(Kind kind) {
+    this.kind = kind;
   }
 
   int getParent() {
@@ -219,7 +251,7 @@ final class Branch {
   }
 
   boolean hasFloor() {
-    return isPruned() || hasOpenFloor();
+    return kind != Kind.COPY && (isPruned() || hasOpenFloor());
   }
 
   void raiseFloor(long sequence, Hash hash, long clock, long timestamp) {
@@ -268,7 +300,7 @@ final class Branch {
   void updateAvailability(boolean isPredecessorIntact) {
     int lostIndex = lostMessages == null ? -1 : lostMessages.nextSetBit(0);
     long end = lostIndex < 0 ? lastSequence : firstSequence + lostIndex - 1;
-    lastIntactSequence = isPredecessorIntact || isPruned() ? end : -1;
+    lastIntactSequence = kind != Kind.COPY && (isPredecessorIntact || isPruned()) ? end : -1;
   }
 
   boolean hasLostMessages() {
@@ -283,6 +315,15 @@ final class Branch {
       spans.add(new DamagedSpan(author, firstSequence + start, firstSequence + end - 1));
     }
     return spans;
+  }
+
+  /** Returns the first lost message from {@code minSequence}, or else the branch's next number. */
+  long findLostOrNextSequence(long minSequence) {
+    int lostIndex =
+        lostMessages == null
+            ? -1
+            : lostMessages.nextSetBit((int) Math.max(0, minSequence - firstSequence));
+    return lostIndex < 0 ? lastSequence + 1 : firstSequence + lostIndex;
   }
 
   boolean isLost(long sequence) {

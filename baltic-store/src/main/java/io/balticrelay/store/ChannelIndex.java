@@ -41,6 +41,7 @@ final class ChannelIndex {
   private final HeadIndex heads = new HeadIndex();
   private final HeadIndex floorEnds = new HeadIndex();
   private final Set<MemberId> openFloorAuthors = new TreeSet<>();
+  private final Set<MemberId> hiddenAuthors = new TreeSet<>();
 
   /** The non-empty results of {@link Feed#findSequencesAfterUnmarkedGaps}. */
   private final Map<MemberId, Set<Long>> sequencesAfterUnmarkedGaps = new ConcurrentHashMap<>();
@@ -97,6 +98,11 @@ final class ChannelIndex {
 
   List<MemberId> listOpenFloorAuthors() {
     return new ArrayList<>(openFloorAuthors);
+  }
+
+  /** Returns the authors whose feeds have a hidden branch. */
+  List<MemberId> listHiddenAuthors() {
+    return List.copyOf(hiddenAuthors);
   }
 
   List<FeedPosition> getHeads(MemberId author) {
@@ -391,6 +397,7 @@ final class ChannelIndex {
                     start));
         continue;
       }
+      branch.setKind(Placement.getKind(header.placements()[start]));
       while (next < header.getCount()
           && header.placements()[next] == header.placements()[start]
           && !Placement.isFloor(header.placements()[start])) {
@@ -570,7 +577,10 @@ final class ChannelIndex {
       if (branch.getFloorSequence() > 0) {
         mayHaveFloors = true;
       }
-      if (branch.hasLostMessages()) {
+      if (branch.getKind() == Branch.Kind.HIDDEN) {
+        hiddenAuthors.add(feed.getAuthor());
+      }
+      if (branch.hasLostMessages() && branch.getKind() != Branch.Kind.COPY) {
         damagedFeedLengths.merge(feed.getAuthor(), branch.getLastSequence(), Math::max);
       }
       if (branch.hasOpenFloor()) {

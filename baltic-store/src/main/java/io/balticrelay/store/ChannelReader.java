@@ -351,7 +351,7 @@ public final class ChannelReader {
     while (branch.getFirstSequence() > sequence && branch.getParent() != Placement.NO_BRANCH) {
       branch = branches.get(branch.getParent());
     }
-    return branch.hasSequence(sequence)
+    return branch.hasSequence(sequence) && branch.getKind() != Branch.Kind.HIDDEN
         ? view.getExtent(extent.getAuthor(), branch.getIndex(), sequence)
         : null;
   }

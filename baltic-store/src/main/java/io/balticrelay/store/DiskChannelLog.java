@@ -27,6 +27,7 @@ import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +44,7 @@ final class DiskChannelLog implements ChannelLog, Syncable, Closeable {
   private final long initialOffset;
   private volatile OpenLog log;
   private volatile boolean isClosed;
+  private Predicate<FeedFloor> isHiddenFloor = floor -> false;
   private volatile List<DamagedSpan> forgottenSpans = List.of();
 
   /** Whether {@link #log} has lost writes or is closed, and no recovery has succeeded yet. */
@@ -194,7 +196,8 @@ final class DiskChannelLog implements ChannelLog, Syncable, Closeable {
                             channel,
                             verified,
                             log.getTombstones(),
-                            getRetentionProof().length > 0)));
+                            getRetentionProof().length > 0,
+                            isHiddenFloor)));
     RecordHeader header = plan.header();
     if (header != null) {
       ChannelIndex index = log.getIndex();
@@ -205,6 +208,39 @@ final class DiskChannelLog implements ChannelLog, Syncable, Closeable {
       appendRecord(isAfterGap ? header.withGap() : header, plan.range());
     }
     return plan.result();
+  }
+
+  @Override
+  public void setHiddenFloorTest(Predicate<FeedFloor> isHiddenFloor) {
+    this.isHiddenFloor = isHiddenFloor;
+  }
+
+  @Override
+  public boolean hasHiddenMessages(long sinceMillis) {
+    return log.getIndex().listHiddenAuthors().stream()
+        .anyMatch(
+            author ->
+                !Boolean.FALSE.equals(
+                    tryReadFeed(
+                        author,
+                        (feed, records) ->
+                            new HiddenBranchCopier(feed, records).hasPendingCopy(sinceMillis))));
+  }
+
+  @Override
+  public boolean deliverHiddenMessages(long sinceMillis) {
+    for (MemberId author : log.getIndex().listHiddenAuthors()) {
+      FeedMatcher.AppendPlan plan =
+          readFeed(
+              author,
+              (feed, records) ->
+                  new HiddenBranchCopier(feed, records).planCopy(sinceMillis, log.getTombstones()));
+      if (plan != null) {
+        appendRecord(Objects.requireNonNull(plan.header()), plan.range());
+        return true;
+      }
+    }
+    return false;
   }
 
   @Override

@@ -238,7 +238,7 @@ final class Feed {
           branch.getParent() == Placement.NO_BRANCH
               || branches.get(branch.getParent()).getLastIntactSequence()
                   >= branch.getFirstSequence() - 1);
-      if (branch.getLastSequence() >= branch.getFirstSequence()) {
+      if (!branch.isEmpty() && branch.getKind() != Branch.Kind.COPY) {
         isForked |= branch.getFirstSequence() <= maxSequence;
         maxSequence = Math.max(maxSequence, branch.getLastSequence());
       }

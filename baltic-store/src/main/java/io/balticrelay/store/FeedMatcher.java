@@ -15,6 +15,7 @@ import io.balticrelay.protocol.port.ChannelLog.AppendResult;
 import io.balticrelay.store.Rows.PostRow;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,9 +37,16 @@ final class FeedMatcher {
   /** The outcome of an append, and for {@link AppendResult#APPENDED} the record to write. */
   record AppendPlan(AppendResult result, VerifiedRange range, @Nullable RecordHeader header) {}
 
-  /** With {@code hasRetention}, the author may have pruned messages that this log still holds. */
+  /**
+   * With {@code hasRetention}, the author may have pruned messages that this log still holds.
+   * {@code isHiddenFloor} is the value of {@link ChannelLog#setHiddenFloorTest}.
+   */
   AppendPlan planAppend(
-      ChannelId channel, VerifiedRange verified, Tombstones tombstones, boolean hasRetention)
+      ChannelId channel,
+      VerifiedRange verified,
+      Tombstones tombstones,
+      boolean hasRetention,
+      Predicate<FeedFloor> isHiddenFloor)
       throws IOException {
     int skippedCount = countSkippedMessages(verified);
     if (skippedCount == verified.hashes().size()) {
@@ -54,7 +62,8 @@ final class FeedMatcher {
     RecordHeader header =
         RecordHeader.fromRange(
             missing, previous == null ? Placement.NO_BRANCH : previous.getIndex());
-    int branchCount = placeMessages(header, previous, missing, tombstones, hasRetention);
+    int branchCount =
+        placeMessages(header, previous, missing, tombstones, hasRetention, isHiddenFloor);
     return branchCount > Math.max(feed.getBranches().size(), ChannelLog.MAX_BRANCH_COUNT)
         ? new AppendPlan(AppendResult.TOO_MANY_BRANCHES, missing, null)
         : new AppendPlan(
@@ -84,7 +93,8 @@ final class FeedMatcher {
     boolean isValid =
         (previous != null || previousSequence == 0)
             && (header.format() == 2
-                ? placeMessages(header, previous, null, null, false) <= Placement.MAX_BRANCH_COUNT
+                ? placeMessages(header, previous, null, null, false, floor -> false)
+                    <= Placement.MAX_BRANCH_COUNT
                 : hasValidPlacements(header, previous));
     return !isValid
         ? null
@@ -230,6 +240,28 @@ final class FeedMatcher {
    * next floor counts, since peers may hold what precedes an excluded one.
    */
   private boolean mayBePruned(long sequence, long clock, long timestampMillis) {
+    Branch next = findNextFloor(sequence, clock, timestampMillis);
+    return next != null && next.getFloorReason() == FeedFloor.Reason.PRUNED;
+  }
+
+  /** A hidden branch stays hidden up to its floor, so that its copy delivers all in order. */
+  private Branch.Kind selectKind(
+      RecordHeader header,
+      int index,
+      Branch.@Nullable Kind previousKind,
+      Predicate<FeedFloor> isHiddenFloor) {
+    Branch next =
+        findNextFloor(
+            header.firstSequence() + index, header.clocks()[index], header.timestamps()[index]);
+    return next != null
+            && next.getFloorReason() != FeedFloor.Reason.PRUNED
+            && (previousKind == Branch.Kind.HIDDEN || isHiddenFloor.test(feed.getFloor(next)))
+        ? Branch.Kind.HIDDEN
+        : Branch.Kind.NORMAL;
+  }
+
+  /** Returns the branch with the lowest floor that covers a message with these values, or null. */
+  private @Nullable Branch findNextFloor(long sequence, long clock, long timestampMillis) {
     Branch next = null;
     for (Branch branch : feed.getBranches()) {
       if (branch.hasFloor()
@@ -239,7 +271,7 @@ final class FeedMatcher {
         next = branch;
       }
     }
-    return next != null && next.getFloorReason() == FeedFloor.Reason.PRUNED;
+    return next;
   }
 
   private boolean hasDependencies(ChannelId channel, Post post) throws IOException {
@@ -296,7 +328,8 @@ final class FeedMatcher {
       @Nullable Branch previous,
       @Nullable VerifiedRange verified,
       @Nullable Tombstones tombstones,
-      boolean hasRetention)
+      boolean hasRetention,
+      Predicate<FeedFloor> isHiddenFloor)
       throws IOException {
     int branchCount = feed.getBranches().size();
     int branchIndex = previous == null ? Placement.NO_BRANCH : previous.getIndex();
@@ -312,6 +345,7 @@ final class FeedMatcher {
     }
     boolean isForked = feed.isForked();
     boolean mayBeKnown = true;
+    Branch.Kind branchKind = previous == null || previous.isEmpty() ? null : previous.getKind();
     FeedFloor floor =
         previous == null || !feed.hasLostMessages()
             ? null
@@ -331,9 +365,15 @@ final class FeedMatcher {
         branchIndex = owner.getIndex();
         branchEnd = owner.getLastSequence();
         header.placements()[index] = Placement.encodePlacement(branchIndex, false, false);
+        branchKind = owner.getKind();
         continue;
       }
-      branchIndex = branchEnd == sequence - 1 ? branchIndex : branchCount++;
+      Branch.Kind kind = selectKind(header, index, branchKind, isHiddenFloor);
+      branchIndex =
+          branchEnd == sequence - 1 && (branchKind == null || branchKind == kind)
+              ? branchIndex
+              : branchCount++;
+      branchKind = kind;
       branchEnd = sequence;
       isForked |= feed.hasUsedSequence(sequence);
       Branch above = feed.findBranchAbove(sequence, shortHash);
@@ -349,7 +389,8 @@ final class FeedMatcher {
                           && tombstones != null
                           && tombstones.containsPost(
                               feed.getAuthor(), verified.range().posts().get(index)))));
-      header.placements()[index] = Placement.encodePlacement(branchIndex, mayBeKnown, isRepeated);
+      header.placements()[index] =
+          Placement.encodePlacement(branchIndex, mayBeKnown, isRepeated, kind);
     }
     return branchCount;
   }
@@ -404,7 +445,7 @@ final class FeedMatcher {
   }
 
   /** A post id that an author has reused for another payload names a message of its own. */
-  private boolean isRepeated(RecordHeader header, int index, @Nullable VerifiedRange verified)
+  boolean isRepeated(RecordHeader header, int index, @Nullable VerifiedRange verified)
       throws IOException {
     long postId = header.postIds()[index];
     long digest = header.getPayloadDigest(index);
@@ -418,6 +459,9 @@ final class FeedMatcher {
       }
     }
     for (PostRow other : records.getView().findPosts(feed.getAuthor().value(), postId, postId)) {
+      if (feed.getBranches().get(other.branch()).getKind() == Branch.Kind.HIDDEN) {
+        continue;
+      }
       RecordReader.Message copy = posts == null ? null : records.readMessage(other);
       if ((posts == null || copy == null)
           ? other.payloadDigest() == digest
@@ -436,6 +480,7 @@ final class FeedMatcher {
       long sequence, int shortHash, @Nullable Hash hash, long floorSequence) throws IOException {
     for (Branch branch : feed.getBranches()) {
       if (branch.hasSequence(sequence)
+          && branch.getKind() != Branch.Kind.COPY
           && !feed.isLostBelow(branch, floorSequence)
           && (hash == null
               ? hasShortHash(branch, sequence, shortHash)
@@ -455,7 +500,7 @@ final class FeedMatcher {
   }
 
   /** A message below a pruned branch's floor matches, since a replayed fork can start there. */
-  private boolean hasShortHash(Branch branch, long sequence, int shortHash) throws IOException {
+  boolean hasShortHash(Branch branch, long sequence, int shortHash) throws IOException {
     if (!branch.hasSequence(sequence)) {
       return sequence == branch.getFloorSequence()
           ? sequence > 0 && branch.getFloorHash().getShortHash() == shortHash

@@ -149,8 +149,12 @@ final class HistoryReader {
       return !extent.isDelivered();
     }
     Post post = message.getPost();
+    List<Branch> branches = index.copyFeed(position.author()).getBranches();
     for (PostRow row : view.findPosts(position.author().value(), post.id(), post.id())) {
-      Message copy = row.position() < endPosition ? readCopy(row, post) : null;
+      Message copy =
+          row.position() < endPosition && branches.get(row.branch()).getKind() != Branch.Kind.HIDDEN
+              ? readCopy(row, post)
+              : null;
       if (copy == null) {
         continue;
       }

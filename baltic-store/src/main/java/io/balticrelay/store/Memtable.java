@@ -136,6 +136,7 @@ final class Memtable implements RowSource {
     addGroups(groups, Rows.FEED, feedQueues);
     addGroups(groups, Rows.POST, postQueues);
     List<Entry> snapshot = new ArrayList<>(entries);
+    snapshot.removeIf(entry -> entry.isHidden);
     groups.add(() -> new OrderCursor(snapshot));
     // Builds one group of rows at a time, so that few are live.
     RowCursor missingRows =
@@ -261,11 +262,19 @@ final class Memtable implements RowSource {
 
     final Extent extent;
     final long[] offsetRow;
+
+    /** Hidden messages have no ORDER rows. */
+    final boolean isHidden;
+
     private final long[] fields;
 
     Entry(Extent extent, Extent byOffset, RecordHeader header) {
       offsetRow = byOffset.getRow();
       this.extent = extent;
+      isHidden =
+          extent.getCount() > 0
+              && Placement.getKind(header.placements()[extent.getFirstIndex()])
+                  == Branch.Kind.HIDDEN;
       fields = new long[FIELD_COUNT * extent.getCount()];
       for (int start = 0, index = extent.getFirstIndex();
           start < fields.length;
@@ -288,7 +297,8 @@ final class Memtable implements RowSource {
     }
 
     void findNewest(NewestRows newest) {
-      if (extent.getMaxClock() >= newest.getMinClock()
+      if (!isHidden
+          && extent.getMaxClock() >= newest.getMinClock()
           && newest.coversPosition(extent.getPosition())) {
         for (int index = extent.getCount() - 1; index >= 0; index--) {
           if (newest.mayAcceptClock(getClock(index))) {

@@ -13,7 +13,9 @@ final class Placement {
    */
   static final int MAX_BRANCH_COUNT = 4096;
 
-  static final int MAX_VALUE = 4 * MAX_BRANCH_COUNT - 1;
+  private static final int KIND_FACTOR = 4 * MAX_BRANCH_COUNT;
+
+  static final int MAX_VALUE = (Branch.Kind.COPY.code + 1) * KIND_FACTOR - 1;
 
   private Placement() {}
 
@@ -27,8 +29,17 @@ final class Placement {
     return 4 * branch + (isFloor ? 2 : 0) + (isRepeated ? 1 : 0);
   }
 
+  static int encodePlacement(int branch, boolean isFloor, boolean isRepeated, Branch.Kind kind) {
+    return kind.code * KIND_FACTOR
+        + encodePlacement(branch, isFloor, isRepeated || kind == Branch.Kind.HIDDEN);
+  }
+
+  static Branch.Kind getKind(int placement) {
+    return Branch.Kind.fromCode(placement / KIND_FACTOR);
+  }
+
   static int getBranch(int placement) {
-    return placement / 4;
+    return placement % KIND_FACTOR / 4;
   }
 
   static boolean isFloor(int placement) {

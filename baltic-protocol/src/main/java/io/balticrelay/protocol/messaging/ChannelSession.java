@@ -246,7 +246,10 @@ final class ChannelSession
       case FrameTypes.PRUNE -> tree.onPrune(peer, (PruneFrame) frame);
       case FrameTypes.FLOOR_REQUEST -> floors.onRequest(peer, (FloorRequest) frame);
       case FrameTypes.FLOOR_RESPONSE -> floors.onResponse(peer, (FloorResponse) frame);
-      case FrameTypes.REPLICATE -> replication.onRequest(peer, (ReplicateRequest) frame);
+      case FrameTypes.REPLICATE -> {
+        floors.onReplicateRequest(((ReplicateRequest) frame).positions());
+        replication.onRequest(peer, (ReplicateRequest) frame);
+      }
       case FrameTypes.ACKNOWLEDGEMENT ->
           replication.onAcknowledgement(peer, (Acknowledgement) frame);
       case FrameTypes.APPLICATION_DIGEST -> digestExchange.onFrame(peer, (DigestFrame) frame);

@@ -14,6 +14,7 @@ import io.balticrelay.protocol.message.VerifiedRange;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -90,6 +91,25 @@ public interface ChannelLog {
   /** Returns whether the log holds a message of {@code author}, or has pruned or lost one. */
   default boolean hasHeldMessages(MemberId author) {
     return countBranches(author) > 0;
+  }
+
+  /**
+   * Makes later appends hide the messages below each excluded floor that {@code isHiddenFloor}
+   * accepts. Hidden messages are served to peers, and have no offsets.
+   */
+  default void setHiddenFloorTest(Predicate<FeedFloor> isHiddenFloor) {}
+
+  /** Returns whether {@link #deliverHiddenMessages} has work left, or a read has failed. */
+  default boolean hasHiddenMessages(long sinceMillis) {
+    return false;
+  }
+
+  /**
+   * Gives offsets to one record of the hidden branches that {@code sinceMillis} does not wholly
+   * exclude. Returns false if it has found none that is readable.
+   */
+  default boolean deliverHiddenMessages(long sinceMillis) {
+    return false;
   }
 
   /** Returns whether the feed has fewer than {@link #MAX_BRANCH_COUNT} branches. */

@@ -65,6 +65,7 @@ public final class FloorNegotiator implements OfferFilter {
   private final ProvisionalFloors provisionalFloors;
   private final RetentionProof proof;
   private final FloorGaps gaps;
+  private final HiddenHistory hiddenHistory;
   private final ReturnBarrier barrier;
   private final FloorSelector selector;
   private final FloorServer server;
@@ -155,6 +156,7 @@ public final class FloorNegotiator implements OfferFilter {
     this.polledRole = channel.getRole();
     this.proof = new RetentionProof(channel, statements, this::restartPolls);
     this.provisionalFloors = new ProvisionalFloors(channel, proof);
+    this.hiddenHistory = new HiddenHistory(channel, provisionalFloors, host::onOffersReleased);
     this.gaps = new FloorGaps(channel, proof);
     this.barrier = new ReturnBarrier(channel, host::addAdmittedOffer);
     this.selector =
@@ -177,6 +179,7 @@ public final class FloorNegotiator implements OfferFilter {
       pollOfferedHeads();
       runMaintenance();
     }
+    hiddenHistory.scheduleDelivery();
     return isExtended;
   }
 
@@ -198,7 +201,7 @@ public final class FloorNegotiator implements OfferFilter {
 
   @Override
   public boolean hasOwedHistory() {
-    return provisionalFloors.hasOwedHistory();
+    return provisionalFloors.hasOwedHistory() || hiddenHistory.isDeliveryPending();
   }
 
   @Override
@@ -222,11 +225,17 @@ public final class FloorNegotiator implements OfferFilter {
    * caller then refuses an acknowledgement.
    */
   public boolean isHistoryExcluded(MemberId author) {
-    boolean isExcluded = provisionalFloors.isHistoryExcluded(author);
-    if (isExcluded && provisionalFloors.recordRefusal(author)) {
+    return provisionalFloors.isHistoryExcluded(author);
+  }
+
+  /** Takes the {@code positions} of a request for acknowledgements, oldest first. */
+  public void onReplicateRequest(List<FeedPosition> positions) {
+    if (!positions.isEmpty()
+        && !positions.get(0).author().equals(context.getSelf())
+        && isHistoryExcluded(positions.get(0).author())
+        && provisionalFloors.recordRefusal(positions.get(0))) {
       restartPolls();
     }
-    return isExcluded;
   }
 
   @Override
@@ -434,6 +443,7 @@ public final class FloorNegotiator implements OfferFilter {
       polledRole = channel.getRole();
       restartPolls();
     }
+    hiddenHistory.scheduleDelivery();
     releasePostponedHeads();
     proof.storeProof();
     selector.removeFetchedHeads();
@@ -795,5 +805,6 @@ public final class FloorNegotiator implements OfferFilter {
 
   public void close() {
     alarm.cancel();
+    hiddenHistory.close();
   }
 }

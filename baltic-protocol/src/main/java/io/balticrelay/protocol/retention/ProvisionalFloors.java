@@ -38,6 +38,9 @@ final class ProvisionalFloors {
   /** The time in which an author can recruit another replica. */
   private static final int REFUSAL_TIMEOUT_MILLIS = 10_000;
 
+  /** Likewise for a follower. In a large channel, an author recruits only after 15 s. */
+  private static final int FOLLOWER_REFUSAL_TIMEOUT_MILLIS = 20_000;
+
   private final Channel channel;
   private final NodeContext context;
   private final ChannelLog log;
@@ -84,11 +87,8 @@ final class ProvisionalFloors {
     }
   }
 
-  private record Refusals(long firstMillis, long lastMillis) {
-    boolean isTimedOut() {
-      return lastMillis - firstMillis >= REFUSAL_TIMEOUT_MILLIS;
-    }
-  }
+  /** The requests for one unsaved post, whose sequence number is {@code sequence}. */
+  private record Refusals(long sequence, long firstMillis, long lastMillis, boolean isTimedOut) {}
 
   ProvisionalFloors(Channel channel, RetentionProof proof) {
     this.channel = channel;
@@ -108,9 +108,9 @@ final class ProvisionalFloors {
     return sinceMillis;
   }
 
-  /** The own feed is never excluded: idempotent posts and acknowledgements need all of it. */
+  /** Idempotent posts need all of the own feed, and acknowledgements all of any feed. */
   long getSinceMillis(MemberId author) {
-    return author.equals(context.getSelf()) ? 0 : sinceMillis;
+    return author.equals(context.getSelf()) || isLastResort(author) ? 0 : sinceMillis;
   }
 
   void setSinceMillis(long newSinceMillis) {
@@ -168,8 +168,7 @@ final class ProvisionalFloors {
 
   /**
    * Returns whether the device must fetch the message at {@code floor}. What an application has
-   * excluded and read beyond would reach its stream out of order, so a replica fetches that only if
-   * the author finds no other holder.
+   * excluded is fetched only if the author finds no other holder, and is then hidden.
    */
   boolean isOwed(FeedFloor floor) {
     Entry entry = entries.get(floor.getPosition());
@@ -182,18 +181,47 @@ final class ProvisionalFloors {
   }
 
   /** Records a refused acknowledgement. Returns true if that makes the author's history owed. */
-  boolean recordRefusal(MemberId author) {
-    if (channel.getRole() != Channel.Role.REPLICA || isLastResort(author)) {
+  boolean recordRefusal(FeedPosition position) {
+    MemberId author = position.author();
+    if (channel.getRole() == Channel.Role.ARCHIVE || isLastResort(author)) {
       return false;
     }
     long nowMillis = context.getTimeMillis();
-    Refusals previous = refusalsByAuthor.get(author);
-    boolean isSeries =
-        previous != null && nowMillis - previous.lastMillis() <= 3 * REFUSAL_TIMEOUT_MILLIS;
+    Refusals series = refusalsByAuthor.get(author);
+    if (series == null || nowMillis - series.lastMillis() > 3 * REFUSAL_TIMEOUT_MILLIS) {
+      series = new Refusals(position.sequence(), nowMillis, nowMillis, false);
+    } else if (position.sequence() != series.sequence()) {
+      // The author stops repeating a request once other holders have saved that post.
+      if (nowMillis - series.lastMillis() < REFUSAL_TIMEOUT_MILLIS / 2) {
+        return false;
+      }
+      series = new Refusals(position.sequence(), nowMillis, nowMillis, false);
+    }
+    int timeoutMillis =
+        channel.getRole() == Channel.Role.FOLLOWER
+            ? FOLLOWER_REFUSAL_TIMEOUT_MILLIS
+            : REFUSAL_TIMEOUT_MILLIS;
     refusalsByAuthor.put(
         author,
-        new Refusals(previous != null && isSeries ? previous.firstMillis() : nowMillis, nowMillis));
+        new Refusals(
+            series.sequence(),
+            series.firstMillis(),
+            nowMillis,
+            nowMillis - series.firstMillis() >= timeoutMillis));
     return isLastResort(author);
+  }
+
+  /**
+   * Returns whether only an author's need of a holder makes the history below {@code floor} owed.
+   */
+  boolean isHidden(FeedFloor floor) {
+    Entry entry = entries.get(floor.getPosition());
+    return isLastResort(floor.credential().getMemberId())
+        && !isPruned(floor)
+        && floor.timestampMillis() > 0
+        && (channel.getRole() == Channel.Role.FOLLOWER
+            ? floor.timestampMillis() < sinceMillis
+            : entry == null || entry.sinceMillis() > 0);
   }
 
   private boolean isLastResort(MemberId author) {
@@ -390,6 +418,7 @@ final class ProvisionalFloors {
       owedFloors.clear();
       for (FeedFloor floor : openFloors) {
         if (isOwed(floor)
+            && !(channel.getRole() == Channel.Role.FOLLOWER && isHidden(floor))
             && !forgottenKeys.contains(
                 FORGOTTEN_KEY_PREFIX + formatPosition(floor.getPosition()))) {
           owedFloors.add(floor);

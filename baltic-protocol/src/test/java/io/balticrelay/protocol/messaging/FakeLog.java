@@ -32,6 +32,7 @@ import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** A channel log in memory. */
@@ -69,6 +70,8 @@ final class FakeLog implements ChannelLog {
   private final Set<FeedPosition> prunedPositions = new HashSet<>();
   private final Map<MemberId, Integer> floorCounts = new HashMap<>();
   private final List<DamagedSpan> damagedSpans = new ArrayList<>();
+  private Predicate<FeedFloor> isHiddenFloor = floor -> false;
+  private final List<Message> hiddenMessages = new ArrayList<>();
   private byte[] retentionProof = {};
   private MessageHeader newestHeader;
   private long payloadBytes;
@@ -82,6 +85,7 @@ final class FakeLog implements ChannelLog {
     byte[] signature;
     int rangeIndex;
     boolean isDelivered;
+    boolean isHidden;
 
     ConversationPosition getOrder() {
       return ConversationPosition.of(position.author(), position.sequence(), post.header(), hash);
@@ -98,7 +102,7 @@ final class FakeLog implements ChannelLog {
   /** Returns the ids of the delivered posts in append order. */
   List<Long> getPostIds() {
     return messages.values().stream()
-        .filter(message -> message.isDelivered)
+        .filter(message -> message.isDelivered && !message.isHidden)
         .map(message -> message.post.id())
         .toList();
   }
@@ -204,6 +208,11 @@ final class FakeLog implements ChannelLog {
       message.post = range.posts().get(index);
       message.rangeIndex = ranges.size();
       message.isDelivered = !isEnded(message);
+      message.isHidden =
+          getFloors(author).stream()
+              .anyMatch(
+                  floor ->
+                      message.position.sequence() <= floor.sequence() && isHiddenFloor.test(floor));
       if (floors.containsKey(message.position) && prunedPositions.contains(message.position)) {
         newMessages.clear();
       } else if (!contains(message.position)) {
@@ -227,6 +236,28 @@ final class FakeLog implements ChannelLog {
     newMessages.forEach(this::addMessage);
     messages.get(verified.getEnd()).signature = range.signature();
     return AppendResult.APPENDED;
+  }
+
+  @Override
+  public void setHiddenFloorTest(Predicate<FeedFloor> isHiddenFloor) {
+    this.isHiddenFloor = isHiddenFloor;
+  }
+
+  @Override
+  public boolean hasHiddenMessages(long sinceMillis) {
+    return hiddenMessages.stream()
+        .anyMatch(message -> message.getOrder().timestampMillis() >= sinceMillis);
+  }
+
+  @Override
+  public boolean deliverHiddenMessages(long sinceMillis) {
+    if (!hasHiddenMessages(sinceMillis)) {
+      return false;
+    }
+    Message message = hiddenMessages.remove(0);
+    message.isHidden = false;
+    messages.put(message.position, messages.remove(message.position));
+    return true;
   }
 
   @Override
@@ -475,6 +506,9 @@ final class FakeLog implements ChannelLog {
 
   private void addMessage(Message message) {
     messages.put(message.position, message);
+    if (message.isHidden) {
+      hiddenMessages.add(message);
+    }
     payloadBytes += message.post.payload().remaining();
     MessageHeader header = message.post.header();
     if (header != null && (newestHeader == null || header.clock() > newestHeader.clock())) {

@@ -322,6 +322,39 @@ class FloorReasonTest extends RetentionFleet {
 
     assertThat(author.getHolders(postId)).hasSize(3);
     assertThat(phone.getLog().getMessageCount()).isEqualTo(hasOtherNeighbor ? 3 : 6);
+    assertThat(phone.getLog().getPostIds()).hasSize(3);
+  }
+
+  @Test
+  void holdsHiddenHistoryAsThirdHolderAndDeliversItAfterLoweredSince() {
+    FakeDevice phone = addSinceFollower();
+    List<Long> expectedIds = new ArrayList<>(phone.getLog().getPostIds());
+    laptops.remove(3).disconnect();
+    fleet.linkToAll(phone, laptops);
+
+    long postId = author.postMessage();
+    fleet.advanceTime(30_000);
+
+    expectedIds.add(postId);
+    assertThat(author.getHolders(postId)).hasSize(3);
+    assertThat(phone.getLog().getPostIds()).isEqualTo(expectedIds);
+
+    phone.disconnect();
+    phone.service.setSince(CHANNEL, 0);
+    fleet.advanceTime(1_000);
+
+    expectedIds.addAll(author.getLog().getPostIds().subList(0, 3));
+    assertThat(phone.getLog().getPostIds()).isEqualTo(expectedIds);
+  }
+
+  @Test
+  void fetchesNoExcludedHistoryWhileOtherHoldersSaveEachPost() {
+    FakeDevice phone = addSinceFollower();
+    fleet.linkToAll(phone, laptops);
+
+    postMessages(100);
+
+    assertThat(phone.getLog().getMessageCount()).isEqualTo(102);
   }
 
   @Test

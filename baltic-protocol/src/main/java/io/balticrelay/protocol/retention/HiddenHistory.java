@@ -1,0 +1,81 @@
+package io.balticrelay.protocol.retention;
+
+import io.balticrelay.protocol.channel.Channel;
+import io.balticrelay.protocol.channel.NodeContext;
+import io.balticrelay.protocol.context.Alarm;
+
+/**
+ * Keeps history that a device has fetched only as a holder out of its streams, and appends it to
+ * them once a lower {@code since} includes it.
+ */
+final class HiddenHistory {
+  /** The records that one task copies on the protocol thread. */
+  private static final int MAX_BATCH_RECORD_COUNT = 64;
+
+  private static final int RETRY_MILLIS = 1_000;
+
+  private final Channel channel;
+  private final NodeContext context;
+  private final ProvisionalFloors floors;
+  private final Runnable progressListener;
+  private final Alarm alarm;
+  private boolean isSyncPending;
+  private boolean isClosed;
+
+  HiddenHistory(Channel channel, ProvisionalFloors floors, Runnable progressListener) {
+    this.channel = channel;
+    this.context = channel.getContext();
+    this.floors = floors;
+    this.progressListener = progressListener;
+    this.alarm = context.createAlarm(this::deliverBatch);
+    channel.getLog().setHiddenFloorTest(floors::isHidden);
+  }
+
+  boolean isDeliveryPending() {
+    return isSyncPending
+        || (channel.getRole() == Channel.Role.FOLLOWER
+            && channel.getLog().hasHiddenMessages(floors.getSinceMillis()));
+  }
+
+  /** Defers the delivery to another task, because a follow sets its {@code since} afterwards. */
+  void scheduleDelivery() {
+    if (isDeliveryPending()) {
+      alarm.scheduleWithin(0);
+    }
+  }
+
+  private void deliverBatch() {
+    if (isSyncPending || !isDeliveryPending()) {
+      return;
+    }
+    context.tryStoreOperation(
+        () -> {
+          for (int count = 0;
+              count < MAX_BATCH_RECORD_COUNT
+                  && channel.getLog().deliverHiddenMessages(floors.getSinceMillis());
+              count++) {
+            isSyncPending = true;
+          }
+        });
+    if (!isSyncPending) {
+      alarm.scheduleWithin(RETRY_MILLIS);
+      return;
+    }
+    context
+        .getStore()
+        .syncWrites(
+            channel.getId(),
+            failure -> {
+              isSyncPending = false;
+              if (!isClosed) {
+                alarm.scheduleWithin(failure == null ? 0 : RETRY_MILLIS);
+                progressListener.run();
+              }
+            });
+  }
+
+  void close() {
+    isClosed = true;
+    alarm.cancel();
+  }
+}

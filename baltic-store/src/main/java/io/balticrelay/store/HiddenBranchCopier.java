@@ -1,0 +1,123 @@
+package io.balticrelay.store;
+
+import io.balticrelay.protocol.message.Hash;
+import io.balticrelay.protocol.message.MessageRange;
+import io.balticrelay.protocol.message.VerifiedRange;
+import io.balticrelay.protocol.port.ChannelLog.AppendResult;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Plans the records that give offsets to the messages of one feed's hidden branches. They go to a
+ * {@link Branch.Kind#COPY} branch, whose end is therefore the durable progress.
+ */
+final class HiddenBranchCopier {
+  private final Feed feed;
+  private final RecordReader records;
+  private final FeedMatcher matcher;
+
+  /** The message of {@code source} that {@code target}, or else a new branch, gets next. */
+  private record PendingCopy(Branch source, @Nullable Branch target, long sequence) {}
+
+  HiddenBranchCopier(Feed feed, RecordReader records) {
+    this.feed = feed;
+    this.records = records;
+    this.matcher = new FeedMatcher(feed, records);
+  }
+
+  boolean hasPendingCopy(long sinceMillis) throws IOException {
+    return findPendingCopy(sinceMillis) != null;
+  }
+
+  /** Returns null if no copy is pending, or if its source is damaged. */
+  FeedMatcher.@Nullable AppendPlan planCopy(long sinceMillis, Tombstones tombstones)
+      throws IOException {
+    PendingCopy copy = findPendingCopy(sinceMillis);
+    VerifiedRange range = copy == null ? null : readRange(copy);
+    if (copy == null || range == null) {
+      return null;
+    }
+    Branch target = copy.target();
+    Branch next = target == null ? copy.source() : target;
+    RecordHeader header =
+        RecordHeader.fromRange(
+            range,
+            copy.sequence() > next.getFirstSequence() || next.getFloorSequence() > 0
+                ? next.getIndex()
+                : next.getParent());
+    int branchIndex = target == null ? feed.getBranches().size() : target.getIndex();
+    for (int index = 0; index < header.getCount(); index++) {
+      boolean isRepeated =
+          matcher.isRepeated(header, index, range)
+              || tombstones.containsPost(feed.getAuthor(), range.range().posts().get(index));
+      header.placements()[index] =
+          Placement.encodePlacement(branchIndex, false, isRepeated, Branch.Kind.COPY);
+    }
+    return new FeedMatcher.AppendPlan(AppendResult.APPENDED, range, header);
+  }
+
+  /** Returns the pending copy with the lowest sequence number, or null. */
+  private @Nullable PendingCopy findPendingCopy(long sinceMillis) throws IOException {
+    PendingCopy first = null;
+    for (Branch source : feed.getBranches()) {
+      if (source.getKind() != Branch.Kind.HIDDEN || source.getMaxTimestamp() < sinceMillis) {
+        continue;
+      }
+      Branch target = findTarget(source);
+      long sequence =
+          target == null
+              ? source.getFirstHeldSequence()
+              : target.findLostOrNextSequence(source.getFirstHeldSequence());
+      if (source.isAvailable(sequence) && (first == null || sequence < first.sequence())) {
+        first = new PendingCopy(source, target, sequence);
+      }
+    }
+    return first;
+  }
+
+  /** Returns the copy that ends at a held message of {@code source}, or null. */
+  private @Nullable Branch findTarget(Branch source) throws IOException {
+    for (Branch branch : feed.getBranches()) {
+      if (branch.getKind() == Branch.Kind.COPY
+          && source.hasSequence(branch.getLastSequence())
+          && matcher.hasShortHash(
+              source, branch.getLastSequence(), branch.getLastHash().getShortHash())) {
+        return branch;
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Reads up to the end of the record or of the extent. In the second case the signature is that of
+   * a later message; no peer is served from a copy.
+   */
+  private @Nullable VerifiedRange readRange(PendingCopy copy) throws IOException {
+    long sequence = copy.sequence();
+    Extent extent =
+        records.getView().getExtent(feed.getAuthor().value(), copy.source().getIndex(), sequence);
+    RecordReader.Message first = records.readMessage(extent, sequence);
+    if (first == null) {
+      return null;
+    }
+    MessageRange stored = first.body().range();
+    int endIndex =
+        first.index()
+            + (int) (Math.min(stored.getLastSequence(), extent.getLastSequence()) - sequence + 1);
+    List<Hash> hashes = new ArrayList<>();
+    for (int index = first.index(); index < endIndex; index++) {
+      hashes.add(first.body().getHash(index));
+    }
+    return new VerifiedRange(
+        new MessageRange(
+            feed.getAuthor(),
+            sequence,
+            first.body().getHash(first.index() - 1),
+            sequence == 1 ? feed.getCredential() : null,
+            stored.posts().subList(first.index(), endIndex),
+            stored.signature()),
+        hashes);
+  }
+}
