@@ -273,8 +273,7 @@ final class QuietPeriod {
           onlineDevices.stream()
               .filter(other -> other != device)
               .map(other -> other.getFollowing(post.channel))
-              .filter(
-                  other -> other.highestSinceMillis == 0 && !(other.isFollowed && other.isPaused))
+              .filter(other -> !(other.isFollowed && other.isPaused))
               .count();
       if (!mayPost || candidateCount < Application.HOLDER_COUNT) {
         continue;
