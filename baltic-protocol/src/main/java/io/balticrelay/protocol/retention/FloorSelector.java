@@ -23,8 +23,10 @@ import org.jspecify.annotations.Nullable;
  * current policy would not have caused.
  */
 final class FloorSelector {
-  /** Leaves the other branches to forks and to pruned floors. */
-  private static final int MAX_SINCE_BRANCH_COUNT = ChannelLog.MAX_BRANCH_COUNT / 2;
+  /**
+   * Each may need a hidden branch and its copy. That leaves a quarter to forks and pruned floors.
+   */
+  private static final int MAX_SINCE_BRANCH_COUNT = ChannelLog.MAX_BRANCH_COUNT / 4;
 
   /** The time in which a holder can link again, before peers that have pruned outvote it. */
   private static final int HOLDER_TIMEOUT_MILLIS = 15_000;
