@@ -499,11 +499,16 @@ class FloorNegotiatorTest extends RetentionFleet {
     postMessages(2);
     FakeDevice newcomer = addLinkedPhone();
     fleet.advanceTime(3_000);
+    long previousMessageCount = absent.getLog().getMessageCount();
     fleet.linkToAll(absent, laptops);
     laptops.get(1).postMessage();
     fleet.advanceTime(5_000);
 
     assertThat(absent.getLog().gapCount).isEqualTo(1);
+    // One gap covers both feeds only if it precedes the later messages of both.
+    assertThat((long) absent.getLog().messageCountAtGap).isEqualTo(previousMessageCount);
+    assertThat(absent.getLog().getOpenFloors()).hasSize(2);
+    assertThat(absent.getLog().getMessageCount()).isEqualTo(previousMessageCount + 3);
     assertThat(newcomer.getLog().getMessageCount()).isEqualTo(3);
     assertThat(newcomer.getLog().gapCount).isZero();
   }
