@@ -52,8 +52,13 @@ identity below it. The `bug-*.md` entries that link here share these causes.
 
 - `pruned_count_collision`: a hash of the channels' floors in the device cursor fixed it in a test, but changed the cursors of earlier
   releases, which `ReleasedTombstonesTest` refuses. A sum that includes unfollowed channels would keep them.
-- `since_replica_order` and `since_follower_blocks_saving` need history that is stored without offsets and gets them after a lowered `since`.
 - After the upgrade, a device that never knew a wholly pruned feed reports one gap for it (`upgrade_reports_false_gap`).
 - A backdated fork is stored but not delivered by a device that never held the feed's start.
 - If the period was extended before stale devices pruned, a follower that already has later messages does not fetch the earlier ones.
 - A holder of only part of what stale devices have pruned does not outvote them.
+
+## The gap counts of `FloorNegotiatorTest`
+
+A second reading noted 1 and 0 in place of 2 and 1. The documents require the new counts: a stream is told once for each pruning, and the
+absent device has missed one. The newcomer was not overtaken, and has no gap within an author's messages; `upgrade_follow_false_gap`
+reports such a 410 as a bug. The former second gap did ensure a 410 before each feed's later messages, which the test now asserts directly.
