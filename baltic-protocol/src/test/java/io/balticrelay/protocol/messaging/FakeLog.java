@@ -121,12 +121,15 @@ final class FakeLog implements ChannelLog {
     return damagedSpans;
   }
 
-  /** Marks the message at {@code position} as lost, which makes its predecessor a further head. */
-  void markLost(FeedPosition position) {
+  /** Replaces a lost message with {@code floor}. Its predecessor becomes a further head. */
+  void replaceLostMessage(FeedFloor floor) {
+    FeedPosition position = floor.getPosition();
     MemberId author = position.author();
     damagedSpans.add(new DamagedSpan(author, position.sequence(), position.sequence()));
     damagedFeedLengths.put(author, getHeads(author).get(0).sequence());
-    updateHeads(author, list -> list.add(messages.remove(position).previous));
+    FeedPosition previous = messages.remove(position).previous;
+    addFloor(floor, false);
+    updateHeads(author, list -> list.add(previous));
   }
 
   void truncateRanges(int rangeCount) {

@@ -620,16 +620,15 @@ class FloorReasonTest extends RetentionFleet {
     postMessages(3);
     FakeLog log = author.getLog();
     VerifiedRange lost = log.getRanges().get(1);
-    log.markLost(lost.getEnd());
-    log.addFloor(
+    log.replaceLostMessage(
         new FeedFloor(
             author.authenticator.getCredential(),
             2,
             lost.getLastHash(),
             1,
             1,
-            FeedFloor.Reason.PRUNED),
-        false);
+            FeedFloor.Reason.PRUNED));
+    laptops.subList(1, 4).forEach(laptop -> laptop.getLog().pruneBefore(2));
 
     long postId = author.postMessage();
     fleet.advanceTime(500);
