@@ -240,6 +240,7 @@ final class StatusChecks {
         : Finding.createWarning(
             "channel",
             message + ", not yet compared with a peer",
-            "Stay online; 'baltic status --wait' shows the progress.");
+            "Stay online; 'baltic status --wait' shows the progress. If the only source of a backlog"
+                + " has left, the device waits up to an hour for it, or for 'baltic forget-backlog'.");
   }
 }

@@ -272,9 +272,14 @@ public final class Channel {
     } catch (StoreException e) {
       context.incrementCounter(Counter.STORE_FAILURES);
       hasWriteFailed = true;
-      writeRetryMillis = context.getTimeMillis() + WRITE_RETRY_MILLIS;
+      pauseWrites();
       return null;
     }
+  }
+
+  /** Stops fetching briefly, after a failed write or sync. */
+  public void pauseWrites() {
+    writeRetryMillis = context.getTimeMillis() + WRITE_RETRY_MILLIS;
   }
 
   /** Returns the length of the longest branch of {@code author}'s feed. */

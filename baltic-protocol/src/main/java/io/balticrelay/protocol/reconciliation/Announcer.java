@@ -19,6 +19,9 @@ final class Announcer {
   /** Whether the peer has failed to deliver an offer that it maintains. */
   boolean isStalled;
 
+  /** Whether the peer has delivered a requested range that was verified and appended. */
+  boolean hasDelivered;
+
   /** When the peer last delivered a part of the backlog. */
   long lastDeliveryMillis;
 

@@ -29,15 +29,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Signed messages that the log lacks and that are not on their author's disk alone: another member
- * has served the message, or the author has, and states that it is saved. The positions survive
- * restarts. Only the messages, a floor above them, an operator or {@link EvidenceWitnesses} erase
- * them.
+ * has served the message, or the author has, and states that it is saved. The offers of two members
+ * replace the signature. The positions survive restarts. Only the messages, a floor above them, an
+ * operator or {@link EvidenceWitnesses} erase them.
  */
 final class BacklogEvidence {
   private static final String STATE_KEY = "backlog-evidence";
   private static final int MAX_POSITION_COUNT = 16_384;
 
-  /** Beyond this many positions of one feed, the lowest is dropped. */
+  /** Beyond this many positions of one feed, the lowest above its end is dropped. */
   private static final int MAX_FEED_POSITION_COUNT = 16;
 
   /** A longer list is written once a second, and not after each change. */
@@ -116,6 +116,14 @@ final class BacklogEvidence {
     return sequence;
   }
 
+  /** Returns whether the evidence cannot end before the log has the head of {@code offer}. */
+  boolean coversOffer(MissingFeed.Offer offer) {
+    MemberId author = offer.head.author();
+    return offer.getFeed().isSideBranch(offer)
+        ? positionsByAuthor.getOrDefault(author, List.of()).contains(offer.head)
+        : getMissingSequence(author) >= offer.head.sequence();
+  }
+
   boolean isFull() {
     return positionCount >= MAX_POSITION_COUNT;
   }
@@ -136,7 +144,19 @@ final class BacklogEvidence {
 
   /** Takes a verified {@code range} that {@code sender} has sent from its log. */
   void addRange(ChannelPeer sender, VerifiedRange range) {
-    FeedPosition end = range.getEnd();
+    MessageRange messages = range.range();
+    addHead(
+        sender,
+        range.getEnd(),
+        new FeedPosition(messages.author(), messages.firstSequence() - 1, messages.previousHash()));
+  }
+
+  /** Takes a {@code head} of {@code sender} that was verified, or that a second member offers. */
+  void addHead(ChannelPeer sender, FeedPosition head) {
+    addHead(sender, head, null);
+  }
+
+  private void addHead(ChannelPeer sender, FeedPosition end, @Nullable FeedPosition predecessor) {
     long sequence = getEvidenceSequence(sender, end);
     if (sequence < end.sequence()) {
       addSequence(end.author(), sequence);
@@ -144,10 +164,7 @@ final class BacklogEvidence {
     }
     boolean isFirst = getMissingSequence(end.author()) == 0;
     if (addPosition(end)) {
-      MessageRange messages = range.range();
-      FeedPosition previous =
-          new FeedPosition(end.author(), messages.firstSequence() - 1, messages.previousHash());
-      removePositions(end.author(), previous::equals);
+      removePositions(end.author(), position -> position.equals(predecessor));
       if (isFirst) {
         witnesses.addFeed(end.author());
       }
@@ -181,9 +198,11 @@ final class BacklogEvidence {
     insertPosition(position);
     List<FeedPosition> positions = positionsByAuthor.getOrDefault(author, List.of());
     if (positions.size() > MAX_FEED_POSITION_COUNT) {
-      removePositions(
-          author,
-          Collections.min(positions, Comparator.comparingLong(FeedPosition::sequence))::equals);
+      long feedEnd = channel.getFeedEnd(author);
+      Comparator<FeedPosition> evictionOrder =
+          Comparator.<FeedPosition, Boolean>comparing(other -> other.sequence() <= feedEnd)
+              .thenComparingLong(FeedPosition::sequence);
+      removePositions(author, Collections.min(positions, evictionOrder)::equals);
     }
     markDirty();
     return true;

@@ -24,6 +24,9 @@ public final class ChannelCatchUp {
   /** An application reads a page after each change of the preview, so pushes share one event. */
   private static final int PUSH_PREVIEW_DELAY_MILLIS = 500;
 
+  /** The seconds of a backlog between two calls of {@link OfferEvidence#recordOffers}. */
+  private static final int OFFER_RECORDING_TICK_COUNT = 5;
+
   private final Channel channel;
   private final NodeContext context;
   private final FetchScheduler scheduler;
@@ -34,6 +37,8 @@ public final class ChannelCatchUp {
   private final Download download;
   private final BacklogEvidence evidence;
   private final DependencyEvidence dependencies;
+  private final OfferEvidence offerEvidence;
+  private final UnsyncedHeads unsyncedHeads;
   private final ForgottenDamage forgottenDamage;
   private final CachedHeads cachedHeads;
   private final PreviewFetcher preview;
@@ -89,12 +94,18 @@ public final class ChannelCatchUp {
             channel, missingFeeds, verifier, pushTimeout, this::updateState, filter::onPruned);
     dependencies = new DependencyEvidence(channel, missingFeeds, filter, listener::isReleased);
     evidence = new BacklogEvidence(channel, missingFeeds, filter, dependencies);
+    offerEvidence = new OfferEvidence(channel, missingFeeds, filter, evidence);
+    unsyncedHeads = new UnsyncedHeads(missingFeeds, evidence);
     forgottenDamage = new ForgottenDamage(channel);
     cachedHeads = new CachedHeads(channel);
     preview = new PreviewFetcher(download, scheduler, evidence);
     state =
         new SyncStateMachine(
-            channel, missingFeeds, evidence, listener::hasWithheldOffers, this::onSyncStateChanged);
+            channel,
+            missingFeeds,
+            evidence,
+            () -> listener.hasWithheldOffers() || offerEvidence.isAwaitingSource(),
+            this::onSyncStateChanged);
     scheduler.addDownload(download);
     if (!evidence.hasMissingPosition()) {
       preview.recordCompleteLog();
@@ -252,14 +263,22 @@ public final class ChannelCatchUp {
     dependencies.addDependency(author, dependency, isFromBacklog);
   }
 
-  /** Takes other authors' damaged messages as evidence. The watermark covers the own feed. */
+  /**
+   * Takes the messages that a failed sync has discarded as evidence, and other authors' damaged
+   * messages. The watermark covers damage to the own feed.
+   */
   public void addDamageEvidence() {
     Map<MemberId, Long> lengths = forgottenDamage.getAwaitedFeedLengths();
     lengths.remove(context.getSelf());
     lengths.forEach(this::addEvidence);
+    if (unsyncedHeads.recordLostHeads()) {
+      channel.pauseWrites();
+    }
   }
 
   public void forgetBacklog() {
+    offerEvidence.clearRetainedHeads();
+    unsyncedHeads.clearHeads();
     evidence.forgetBacklog();
     evidence.writeState();
     updateState();
@@ -368,6 +387,7 @@ public final class ChannelCatchUp {
   public void runMaintenance() {
     state.renewBarrier();
     evidence.runMaintenance();
+    offerEvidence.runMaintenance();
     cachedHeads.runMaintenance();
     updateState();
     // A full disk stops the download, but not the requests for evidence.
@@ -384,6 +404,9 @@ public final class ChannelCatchUp {
           && missingFeeds.getDueCount() > MIN_PREVIEWED_BACKLOG_COUNT
           && !download.hasLanSource()) {
         preview.requestPreview();
+      }
+      if (backlogTickCount % OFFER_RECORDING_TICK_COUNT == 0) {
+        offerEvidence.recordOffers();
       }
       preview.requestEvidence(backlogTickCount > 1);
     }
@@ -407,6 +430,7 @@ public final class ChannelCatchUp {
     if (channel.isCaughtUp() != (previous == SyncState.CURRENT)) {
       preview.resetPreview();
       preview.recordCompleteLog();
+      unsyncedHeads.clearHeads();
     }
 
     listener.onSyncStateChanged(previous);
@@ -418,9 +442,13 @@ public final class ChannelCatchUp {
       missingFeeds.getAnnouncer(sender).lastDeliveryMillis = context.getTimeMillis();
     }
     if (incoming.origin() != IncomingRange.Origin.PUSH && sender.isOpen()) {
+      missingFeeds.getAnnouncer(sender).hasDelivered = true;
       state.onFetched(incoming);
     }
     cachedHeads.addRange(incoming.verified());
+    if (!channel.isCaughtUp()) {
+      unsyncedHeads.addRange(incoming);
+    }
     listener.onAppended(incoming);
     if (incoming.origin() == IncomingRange.Origin.PUSH
         && channel.getSyncState() == SyncState.BEHIND) {

@@ -190,6 +190,31 @@ final class MissingFeed {
     return false;
   }
 
+  /** Returns whether the head of {@code offer} may be on another branch than the highest head. */
+  boolean isSideBranch(Offer offer) {
+    long sequence = offer.head.sequence();
+    for (Offer other : offers) {
+      if (other.head.sequence() == sequence
+          ? !other.head.equals(offer.head)
+          : other.head.sequence() > sequence && (isForked || other.peer == offer.peer)) {
+        return true;
+      }
+    }
+    return sequence <= storedSequence;
+  }
+
+  /** Returns whether a second member has itself announced the head of {@code offer}. */
+  boolean isOfferedByAnotherMember(Offer offer) {
+    for (Offer other : offers) {
+      if (!other.isPresumed
+          && other.head.equals(offer.head)
+          && !other.peer.getId().equals(offer.peer.getId())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   long getMinSplitCount() {
     // Near the end, a long span would delay completion by more than an overlap does.
     return Math.min(

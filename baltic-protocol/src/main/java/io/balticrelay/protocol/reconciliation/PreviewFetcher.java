@@ -180,11 +180,34 @@ final class PreviewFetcher {
           && !isRequested(best.head())) {
         queuedHeads.add(best);
       }
+      if (isComplete && feed.isDue) {
+        queueSideBranches(feed, best);
+      }
     }
     queuedHeads.sort(Comparator.comparingLong(QueuedHead::gap).reversed());
     int count = Math.min(isComplete ? MAX_QUEUED_COUNT : 1, queuedHeads.size());
     queuedHeads.subList(count, queuedHeads.size()).clear();
     sendQueuedRequests();
+  }
+
+  /**
+   * Queues the heads that the evidence of the feed's highest head, {@code best}, does not cover.
+   */
+  private void queueSideBranches(MissingFeed feed, @Nullable QueuedHead best) {
+    List<FeedPosition> heads = new ArrayList<>(0);
+    for (MissingFeed.Offer offer : feed.offers) {
+      if (!offer.isExpired
+          && (best == null || !best.head().equals(offer.head))
+          && !heads.contains(offer.head)
+          && feed.isSideBranch(offer)
+          && BacklogEvidence.getEvidenceSequence(offer.peer, offer.head) == offer.head.sequence()
+          && !evidence.coversOffer(offer)
+          && canRequest(offer.peer, true)
+          && !isRequested(offer.head)) {
+        heads.add(offer.head);
+        queuedHeads.add(new QueuedHead(offer.peer, offer.head, 1));
+      }
+    }
   }
 
   private boolean isRequested(FeedPosition head) {

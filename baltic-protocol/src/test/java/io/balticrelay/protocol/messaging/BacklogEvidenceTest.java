@@ -7,10 +7,12 @@ import io.balticrelay.protocol.channel.FetchPriority;
 import io.balticrelay.protocol.channel.SyncState;
 import io.balticrelay.protocol.identity.DeviceClass;
 import io.balticrelay.protocol.message.VerifiedRange;
+import io.balticrelay.protocol.reconciliation.PreviewRequestFrame;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Every verified message that the log lacks keeps the channel behind after its source has left. */
 class BacklogEvidenceTest {
@@ -118,6 +120,98 @@ class BacklogEvidenceTest {
     fleet.linkToAll(phone, isAuthorLinked ? laptops : laptops.subList(1, 4));
     fleet.advanceTime(30_000);
     assertThat(phone.getStatus().syncState()).isEqualTo(expectedState);
+  }
+
+  @Test
+  void staysBehindOnSingleLargeMessagesThatSeveralMembersOffered() {
+    startSlowFetchOfSingleMessages(laptops);
+
+    assertBehindUntilHoldersReturn(fleet.addFollower(DeviceClass.LAPTOP));
+  }
+
+  /** What ends the wait for the only source of a backlog. */
+  private enum WaitEnd {
+    OTHER_HOLDER,
+    EMPTY_SOURCE,
+    REVOCATION,
+    OPERATOR,
+    EXPIRY
+  }
+
+  @ParameterizedTest
+  @EnumSource(WaitEnd.class)
+  void staysUnknownAcrossRestartWithoutItsOnlyDeliveringSource(WaitEnd waitEnd) {
+    FakeDevice source = laptops.get(0);
+    laptops.forEach(FakeDevice::disconnect);
+    fleet.advanceTime(1_000);
+    startSlowFetchOfSingleMessages(List.of(source));
+    phone.restartProcess();
+    phone.service.followChannel(CHANNEL);
+    fleet.linkDevices(phone, fleet.addFollower(DeviceClass.LAPTOP));
+    fleet.advanceTime(3_000_000);
+    assertThat(phone.getStatus().syncState()).isEqualTo(SyncState.UNKNOWN);
+
+    switch (waitEnd) {
+      case OTHER_HOLDER -> fleet.linkDevices(phone, laptops.get(1));
+      case EMPTY_SOURCE -> {
+        source.restartWithEmptyDisk();
+        source.service.followChannel(CHANNEL);
+        fleet.linkDevices(phone, source);
+      }
+      case REVOCATION -> phone.revokedMembers.add(source.id);
+      case OPERATOR -> phone.service.forgetBacklog(CHANNEL);
+      case EXPIRY -> fleet.advanceTime(600_000);
+    }
+    fleet.advanceTime(30_000);
+
+    assertThat(phone.getStatus().syncState()).isEqualTo(SyncState.CURRENT);
+  }
+
+  private void startSlowFetchOfSingleMessages(List<FakeDevice> sources) {
+    int feedCount = 20;
+    for (int index = 0; index < feedCount; index++) {
+      FakeFleet.storeRanges(laptops, fleet.createFeed(1, 64_000));
+    }
+    fleet.linkToAll(phone, sources);
+    sources.forEach(source -> source.findLink(phone).bulkBytesPerMilli = 24 / sources.size());
+    // The response would use the live lane, whose rate a FakeLink does not limit.
+    phone.links.forEach(
+        link -> link.filter = frame -> frame instanceof PreviewRequestFrame ? null : frame);
+    fleet.advanceTime(40_000);
+    assertThat(phone.getLog().getMessageCount()).isBetween(1L, feedCount - 1L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, true", "4, true", "1, false", "4, false"})
+  void staysBehindOnTheShorterBranchOfAFork(int sourceCount, boolean hasLongerBranch) {
+    FakeAuthenticator author = fleet.addDevice(DeviceClass.LAPTOP).authenticator;
+    List<VerifiedRange> longerBranch = fleet.extendFeed(author, null, 3_000, 1024);
+    FakeDevice other = fleet.addFollower(DeviceClass.LAPTOP);
+    FakeFleet.storeRanges(laptops, longerBranch);
+    FakeFleet.storeRanges(laptops, fleet.extendFeed(author, null, 2_000, 1024));
+    FakeFleet.storeRanges(hasLongerBranch ? List.of(phone, other) : List.of(other), longerBranch);
+    List<FakeDevice> sources = laptops.subList(0, sourceCount);
+    fleet.linkToAll(phone, sources);
+    sources.forEach(source -> source.findLink(phone).bulkBytesPerMilli = 40 / sourceCount);
+    fleet.advanceTime(30_000);
+
+    assertBehindUntilHoldersReturn(other);
+  }
+
+  @Test
+  void staysBehindOnAMessageThatAFailedSyncDiscarded() {
+    FakeFleet.storeRanges(laptops, fleet.createFeed(1, 100));
+    phone.store.isSyncFailing = true;
+    fleet.linkToAll(phone, laptops);
+    fleet.advanceTime(2_000);
+    assertThat(phone.getLog().getMessageCount()).isEqualTo(1);
+
+    phone.getLog().truncateRanges(0);
+    phone.store.damageListener.accept(CHANNEL);
+    phone.store.isSyncFailing = false;
+    fleet.advanceTime(500);
+
+    assertBehindUntilHoldersReturn(fleet.addFollower(DeviceClass.LAPTOP));
   }
 
   private void pushWhilePaused() {

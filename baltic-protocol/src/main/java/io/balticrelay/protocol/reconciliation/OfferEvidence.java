@@ -1,0 +1,176 @@
+package io.balticrelay.protocol.reconciliation;
+
+import io.balticrelay.protocol.channel.Channel;
+import io.balticrelay.protocol.channel.ChannelPeer;
+import io.balticrelay.protocol.channel.NodeContext;
+import io.balticrelay.protocol.channel.StatusFrame;
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.message.FeedPosition;
+import io.balticrelay.protocol.port.Counter;
+import io.balticrelay.protocol.port.StateStore;
+import io.balticrelay.protocol.wire.MalformedDataException;
+import io.balticrelay.protocol.wire.WireReader;
+import io.balticrelay.protocol.wire.WireWriter;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+
+/**
+ * Makes the offers of a lasting backlog outlast their peers. A signed head is a whole message,
+ * which a slow link may not carry in time, so offers must count without one.
+ *
+ * <p>A head that two members offer is {@link BacklogEvidence}, since one of them is correct. The
+ * head of a single source that has delivered verified ranges is only retained: it prevents {@code
+ * current} while that source is absent, and expires.
+ */
+final class OfferEvidence {
+  private static final String STATE_KEY = "retained-offers";
+  private static final int MAX_SOURCE_COUNT = 16;
+  private static final int MAX_SOURCE_HEAD_COUNT = 256;
+
+  /** The seconds online after which the retained heads expire. */
+  private static final int EXPIRY_TICK_COUNT = 3_600;
+
+  /** The seconds between two writes of the remaining time. */
+  private static final int WRITE_INTERVAL_TICK_COUNT = 20;
+
+  private final Channel channel;
+  private final NodeContext context;
+  private final MissingFeeds missingFeeds;
+  private final OfferFilter filter;
+  private final BacklogEvidence evidence;
+  private final StateStore state;
+  private final Map<MemberId, List<FeedPosition>> retainedHeadsBySource = new LinkedHashMap<>(0);
+  private int remainingTickCount;
+  private boolean isDirty;
+
+  OfferEvidence(
+      Channel channel, MissingFeeds missingFeeds, OfferFilter filter, BacklogEvidence evidence) {
+    this.channel = channel;
+    this.context = channel.getContext();
+    this.missingFeeds = missingFeeds;
+    this.filter = filter;
+    this.evidence = evidence;
+    state = context.getStore().getChannelState(channel.getId());
+    byte[] value = state.readValue(STATE_KEY);
+    ByteBuffer buffer = ByteBuffer.wrap(value == null ? new byte[0] : value);
+    try {
+      for (WireReader reader = new WireReader(buffer); buffer.hasRemaining(); ) {
+        remainingTickCount = reader.readCount(EXPIRY_TICK_COUNT);
+        retainedHeadsBySource.put(
+            MemberId.readFrom(reader),
+            reader.readList(MAX_SOURCE_HEAD_COUNT, FeedPosition::readFrom));
+      }
+    } catch (MalformedDataException e) {
+      context.incrementCounter(Counter.STORE_FAILURES);
+    }
+  }
+
+  /** Records the due offers that no evidence covers. */
+  void recordOffers() {
+    Map<MemberId, List<FeedPosition>> headsBySource = new LinkedHashMap<>();
+    for (MissingFeed feed : missingFeeds.getFeeds()) {
+      for (MissingFeed.Offer offer : feed.offers) {
+        if (!feed.isDue || offer.isPresumed || evidence.coversOffer(offer)) {
+          continue;
+        }
+        if (feed.isOfferedByAnotherMember(offer)) {
+          evidence.addHead(offer.peer, offer.head);
+        } else if (!offer.isExpired
+            && missingFeeds.getAnnouncer(offer.peer).hasDelivered
+            && BacklogEvidence.getEvidenceSequence(offer.peer, offer.head)
+                == offer.head.sequence()) {
+          headsBySource
+              .computeIfAbsent(offer.peer.getId(), unused -> new ArrayList<>())
+              .add(offer.head);
+        }
+      }
+    }
+    headsBySource.forEach(this::retainHeads);
+    writeState();
+  }
+
+  private void retainHeads(MemberId source, List<FeedPosition> heads) {
+    List<FeedPosition> retained =
+        List.copyOf(heads.subList(0, Math.min(heads.size(), MAX_SOURCE_HEAD_COUNT)));
+    isDirty |= !retained.equals(retainedHeadsBySource.put(source, retained));
+    if (retainedHeadsBySource.size() > MAX_SOURCE_COUNT) {
+      retainedHeadsBySource.remove(retainedHeadsBySource.keySet().iterator().next());
+    }
+    remainingTickCount = EXPIRY_TICK_COUNT;
+  }
+
+  /** Returns whether the log lacks a retained head whose source is not responsive and compared. */
+  boolean isAwaitingSource() {
+    return !retainedHeadsBySource.isEmpty()
+        && retainedHeadsBySource.entrySet().stream()
+            .anyMatch(
+                entry ->
+                    !isCompared(entry.getKey(), peer -> true)
+                        && entry.getValue().stream().anyMatch(missingFeeds::isMissing));
+  }
+
+  private boolean isCompared(MemberId source, Predicate<ChannelPeer> condition) {
+    return channel.countPeers(
+            peer -> peer.getId().equals(source) && peer.isCompared() && condition.test(peer))
+        > 0;
+  }
+
+  void clearRetainedHeads() {
+    isDirty |= !retainedHeadsBySource.isEmpty();
+    retainedHeadsBySource.clear();
+    writeState();
+  }
+
+  /** Called once a second while online. */
+  void runMaintenance() {
+    if (retainedHeadsBySource.isEmpty() || channel.isCaughtUp() || --remainingTickCount <= 0) {
+      clearRetainedHeads();
+      return;
+    }
+    isDirty |= remainingTickCount % WRITE_INTERVAL_TICK_COUNT == 0;
+    isDirty |=
+        retainedHeadsBySource
+            .entrySet()
+            .removeIf(entry -> isObsolete(entry.getKey(), entry.getValue()));
+    for (List<FeedPosition> heads : List.copyOf(retainedHeadsBySource.values())) {
+      for (FeedPosition head : heads) {
+        if (missingFeeds.isMissing(head) && !missingFeeds.isOffered(head)) {
+          filter.requestFloor(head.author(), head.sequence());
+        }
+      }
+    }
+    writeState();
+  }
+
+  private boolean isObsolete(MemberId source, List<FeedPosition> heads) {
+    return context.getOverlay().isRevoked(source)
+        || heads.stream().noneMatch(missingFeeds::isMissing)
+        || isCompared(source, this::hasSameHeads);
+  }
+
+  private boolean hasSameHeads(ChannelPeer peer) {
+    StatusFrame status = peer.getStatus();
+    return status != null && status.vectorHash() == channel.getLog().getVectorHash();
+  }
+
+  private void writeState() {
+    if (!isDirty) {
+      return;
+    }
+    byte[] value =
+        WireWriter.encodeValue(
+            writer ->
+                retainedHeadsBySource.forEach(
+                    (source, heads) -> {
+                      writer.writeVarint(remainingTickCount);
+                      source.writeTo(writer);
+                      writer.writeList(heads, FeedPosition::writeTo);
+                    }));
+    isDirty = !context.tryStoreOperation(() -> state.writeValue(STATE_KEY, value));
+    context.requestSync();
+  }
+}
