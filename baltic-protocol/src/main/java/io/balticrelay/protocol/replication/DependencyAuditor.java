@@ -23,6 +23,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
 
 /**
  * Finds dependencies of own messages that no message will satisfy, and releases them. An earlier
@@ -44,10 +46,13 @@ final class DependencyAuditor {
   private final StoredValue storedValue;
 
   /** Dependencies that have not been found in their channel's log, by tag. */
-  private final Map<ChannelId, Map<Integer, Dependency>> unresolved = new TreeMap<>();
+  private final Map<ChannelId, Map<Integer, Entry>> unresolved = new TreeMap<>();
 
-  /** The first sequence number used since the start, or since the unresolved dependencies arose. */
-  private final Map<ChannelId, Long> firstNewSequences = new HashMap<>();
+  /** For each channel, the first message that this process has signed. */
+  private final Map<ChannelId, SequenceBound> processBounds = new HashMap<>();
+
+  /** For each channel, the next message that will be signed. */
+  private final Map<ChannelId, SequenceBound> nextBounds = new HashMap<>();
 
   /** The sequence numbers of the messages that have replaced drafts, by the draft's tag. */
   private final Map<Integer, Long> replacingSequences = new LinkedHashMap<>();
@@ -64,6 +69,27 @@ final class DependencyAuditor {
   private final RecoveredHeads recoveredHeads;
 
   private final Map<ChannelId, FeedWriter> writers;
+
+  /** The first message that may have been posted after the loss of a dependency. */
+  private static final class SequenceBound {
+    /** Zero until that message is signed. */
+    long firstNewSequence;
+
+    long getMaxSurvivingSequence() {
+      return firstNewSequence == 0 ? Long.MAX_VALUE : firstNewSequence - 1;
+    }
+  }
+
+  /** Each dependency has its own bound, since that of an earlier one would omit predecessors. */
+  private record Entry(Dependency dependency, SequenceBound bound) {
+    Entry mergeEntry(Entry other) {
+      return new Entry(
+          dependency.sequence() > other.dependency.sequence() ? dependency : other.dependency,
+          bound.getMaxSurvivingSequence() <= other.bound.getMaxSurvivingSequence()
+              ? bound
+              : other.bound);
+    }
+  }
 
   /** Takes a view of the open channels' {@code writers}. */
   DependencyAuditor(
@@ -87,12 +113,30 @@ final class DependencyAuditor {
         reader -> revealedLengths.put(ChannelId.readFrom(reader), reader.readVarint()));
   }
 
-  /** Takes own drafts of {@code channel}. */
+  /** Takes the drafts of {@code channel} that were in the outbox when it was opened. */
   void addDependencies(ChannelId channel, Collection<Post> posts) {
+    addDependencies(channel, posts, this::getProcessBound);
+  }
+
+  /** Takes a new {@code draft} of {@code channel}, which follows every signed message. */
+  void addNewDraft(ChannelId channel, Post draft) {
+    addDependencies(channel, List.of(draft), this::getNextBound);
+  }
+
+  private SequenceBound getProcessBound(ChannelId alias) {
+    return processBounds.computeIfAbsent(alias, this::getNextBound);
+  }
+
+  private SequenceBound getNextBound(ChannelId alias) {
+    return nextBounds.computeIfAbsent(alias, unused -> new SequenceBound());
+  }
+
+  private void addDependencies(
+      ChannelId channel, Collection<Post> posts, Function<ChannelId, SequenceBound> getBound) {
     for (Post post : posts) {
       for (Dependency dependency : HeaderExtension.getUnsavedDependencies(post.header())) {
         if (!dependency.channel().equals(channel)) {
-          addDependency(dependency);
+          addDependency(dependency, getBound.apply(dependency.channel()));
           addNamingChannel(dependency, channel);
         }
       }
@@ -167,12 +211,13 @@ final class DependencyAuditor {
   }
 
   private void addDependency(Dependency dependency) {
-    Map<Integer, Dependency> dependencies =
-        unresolved.computeIfAbsent(dependency.channel(), unused -> new LinkedHashMap<>());
-    dependencies.merge(
-        dependency.tag(),
-        dependency,
-        (left, right) -> left.sequence() > right.sequence() ? left : right);
+    addDependency(dependency, getProcessBound(dependency.channel()));
+  }
+
+  private void addDependency(Dependency dependency, SequenceBound bound) {
+    unresolved
+        .computeIfAbsent(dependency.channel(), unused -> new LinkedHashMap<>())
+        .merge(dependency.tag(), new Entry(dependency, bound), Entry::mergeEntry);
     storedValue.markDirty();
   }
 
@@ -180,9 +225,10 @@ final class DependencyAuditor {
   private void limitDependencies() {
     int excessCount = unresolved.values().stream().mapToInt(Map::size).sum() - MAX_UNRESOLVED_COUNT;
     while (excessCount > 0) {
-      Map<Integer, Dependency> largest =
+      Map<Integer, Entry> largest =
           Collections.max(unresolved.values(), Comparator.comparingInt(Map::size));
-      List<Dependency> sorted = new ArrayList<>(largest.values());
+      List<Dependency> sorted = new ArrayList<>();
+      largest.values().forEach(entry -> sorted.add(entry.dependency()));
       sorted.sort(Comparator.comparingLong(Dependency::sequence));
       int count = Math.min(excessCount, (sorted.size() + 1) / 2);
       sorted.subList(0, count).forEach(dependency -> largest.remove(dependency.tag()));
@@ -192,18 +238,22 @@ final class DependencyAuditor {
 
   /** Takes a range that this process has signed. */
   void onRangeSigned(ChannelId channel, MessageRange range) {
-    firstNewSequences.putIfAbsent(getAlias(channel), range.firstSequence());
+    ChannelId alias = getAlias(channel);
+    SequenceBound bound = getNextBound(alias);
+    bound.firstNewSequence = range.firstSequence();
+    processBounds.putIfAbsent(alias, bound);
+    nextBounds.remove(alias);
     storedValue.markDirty();
     resolveDependencies(channel, range);
   }
 
   /** Takes an own range that has been appended, which saves searching the log for its posts. */
   void resolveDependencies(ChannelId channel, MessageRange range) {
-    Map<Integer, Dependency> dependencies = unresolved.get(getAlias(channel));
+    Map<Integer, Entry> dependencies = unresolved.get(getAlias(channel));
     for (int index = 0; dependencies != null && index < range.posts().size(); index++) {
-      Dependency dependency = dependencies.get(range.posts().get(index).getTag());
-      if (dependency != null && dependency.sequence() <= range.firstSequence() + index) {
-        dependencies.remove(dependency.tag());
+      Entry entry = dependencies.get(range.posts().get(index).getTag());
+      if (entry != null && entry.dependency().sequence() <= range.firstSequence() + index) {
+        dependencies.remove(entry.dependency().tag());
         storedValue.markDirty();
       }
     }
@@ -223,7 +273,7 @@ final class DependencyAuditor {
   /** Lets readers take the replacing messages for the drafts that own messages have named. */
   void releaseReplacedDrafts(FeedWriter writer) {
     ChannelId channel = writer.getChannel().getId();
-    Map<Integer, Dependency> dependencies = unresolved.get(getAlias(channel));
+    Map<Integer, Entry> dependencies = unresolved.get(getAlias(channel));
     if (dependencies == null || replacingSequences.isEmpty()) {
       return;
     }
@@ -246,7 +296,7 @@ final class DependencyAuditor {
     releaseReplacedDrafts(writer);
     Channel channel = writer.getChannel();
     publishFinalLength(writer);
-    Map<Integer, Dependency> dependencies = unresolved.get(getAlias(channel.getId()));
+    Map<Integer, Entry> dependencies = unresolved.get(getAlias(channel.getId()));
     if (dependencies == null || !writer.isFeedComplete()) {
       return;
     }
@@ -259,9 +309,9 @@ final class DependencyAuditor {
     dependencies
         .values()
         .removeIf(
-            dependency ->
-                releases.findSurvivingSequence(self, dependency.withChannel(channel.getId())) >= 0
-                    || isStoredOrPruned(channel, dependency));
+            entry ->
+                releases.findSurvivingSequence(self, entry.dependency()) >= 0
+                    || isStoredOrPruned(channel, entry.dependency()));
     storedValue.markDirty();
     if (dependencies.isEmpty()) {
       unresolved.remove(getAlias(channel.getId()));
@@ -271,13 +321,25 @@ final class DependencyAuditor {
       return;
     }
     // A message that was posted after the loss may itself wait for a released one.
-    long survivingSequence =
-        Math.min(
-            channel.getFeedLength(self),
-            firstNewSequences.getOrDefault(getAlias(channel.getId()), Long.MAX_VALUE) - 1);
-    List<Dependency> lost = new ArrayList<>(dependencies.values());
-    lost.removeIf(dependency -> writer.hasDraft(dependency.tag()));
-    releases.signRelease(lost, survivingSequence, recoveredHeads.getHeads(channel.getId()));
+    long feedLength = channel.getFeedLength(self);
+    groupDependencies(dependencies, bound -> Math.min(feedLength, bound.getMaxSurvivingSequence()))
+        .forEach(
+            (survivingSequence, lost) -> {
+              lost.removeIf(dependency -> writer.hasDraft(dependency.tag()));
+              releases.signRelease(
+                  lost, survivingSequence, recoveredHeads.getHeads(channel.getId()));
+            });
+  }
+
+  private static Map<Long, List<Dependency>> groupDependencies(
+      Map<Integer, Entry> entries, ToLongFunction<SequenceBound> getKey) {
+    Map<Long, List<Dependency>> groups = new LinkedHashMap<>();
+    for (Entry entry : entries.values()) {
+      groups
+          .computeIfAbsent(getKey.applyAsLong(entry.bound()), unused -> new ArrayList<>())
+          .add(entry.dependency());
+    }
+    return groups;
   }
 
   /** Forgets a naming channel only once it has the length, also after a restart or an unfollow. */
@@ -309,7 +371,7 @@ final class DependencyAuditor {
         || channel.getLog().findMessage(self, dependency.sequence(), dependency.tag()) != null;
   }
 
-  /** Returns the key of {@link #unresolved} and {@link #firstNewSequences}: the id in headers. */
+  /** Returns the key of {@link #unresolved} and of the bounds: the id in headers. */
   private ChannelId getAlias(ChannelId channel) {
     return context.getPrivacyPolicy().getAlias(channel);
   }
@@ -338,21 +400,23 @@ final class DependencyAuditor {
   }
 
   private void writeTo(WireWriter writer) {
-    unresolved.forEach(
-        (channel, dependencies) -> {
-          if (!dependencies.isEmpty()) {
-            writer.writeList(dependencies.values(), Dependency::writeTo);
-            writer.writeVarint(firstNewSequences.getOrDefault(channel, 0L));
-          }
-        });
+    for (Map<Integer, Entry> entries : unresolved.values()) {
+      groupDependencies(entries, bound -> bound.firstNewSequence)
+          .forEach(
+              (firstNewSequence, dependencies) -> {
+                writer.writeList(dependencies, Dependency::writeTo);
+                writer.writeVarint(firstNewSequence);
+              });
+    }
   }
 
   private void readChannel(WireReader reader) {
     List<Dependency> dependencies = reader.readList(MAX_UNRESOLVED_COUNT, Dependency::readFrom);
-    dependencies.forEach(this::addDependency);
-    long firstNewSequence = reader.readVarint();
-    if (firstNewSequence > 0) {
-      firstNewSequences.put(dependencies.get(0).channel(), firstNewSequence);
+    SequenceBound bound = new SequenceBound();
+    bound.firstNewSequence = reader.readVarint();
+    for (Dependency dependency : dependencies) {
+      addDependency(
+          dependency, bound.firstNewSequence > 0 ? bound : getProcessBound(dependency.channel()));
     }
   }
 }

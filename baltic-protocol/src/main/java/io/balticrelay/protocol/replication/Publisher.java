@@ -142,7 +142,7 @@ public final class Publisher {
     writer.getSavedLengths().onPosted();
     writer.addDraft(draft);
     order.recordPost(channel, writer.getFrontier());
-    auditor.addDependencies(channel, List.of(draft));
+    auditor.addNewDraft(channel, draft);
   }
 
   /** Also removes the timestamps of private posts, which only their channel may reveal. */

@@ -16,6 +16,7 @@ import io.balticrelay.protocol.message.VerifiedRange;
 import io.balticrelay.protocol.replication.RecruitFrame;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -338,6 +339,48 @@ class RecoveredOrderTest {
     }
 
     assertThat(jobHolders.get(0).service.findRelease(author.id, lost)).isZero();
+  }
+
+  @Test
+  void releaseNamesTheSavedPostsOfARestoredBackup() {
+    postMessage(JOBS);
+    fleet.advanceTime(10);
+    postMessage(CHAT);
+    postMessage(JOBS);
+    fleet.advanceTime(2_000);
+    Map<String, byte[]> backupStates = Map.copyOf(author.store.states);
+    int jobRangeCount = author.store.openLog(JOBS).getRanges().size();
+    int chatRangeCount = author.store.openLog(CHAT).getRanges().size();
+    Dependency lost = postUnsavedJobs(1).get(0);
+
+    author
+        .store
+        .getPendingPosts(JOBS)
+        .forEach(post -> author.store.markSaved(JOBS, post.id(), List.of()));
+    author.store.openLog(JOBS).truncateRanges(jobRangeCount);
+    author.store.openLog(CHAT).truncateRanges(chatRangeCount);
+    author.store.states.clear();
+    author.store.states.putAll(backupStates);
+    author.restartProcess();
+    followChannels();
+    linkToAllHolders();
+    fleet.advanceTime(70_000);
+
+    assertThat(jobHolders.get(0).service.findRelease(author.id, lost)).isEqualTo(2);
+  }
+
+  @Test
+  void releaseOfARefusedPostNamesTheSavedPostsOfTheSameProcess() {
+    postMessage(JOBS);
+    fleet.advanceTime(1_000);
+    long refusedId = postMessage(JOBS);
+    long chatId = postMessage(CHAT);
+    // A failed sync removes the post from the outbox.
+    author.store.markSaved(JOBS, refusedId, List.of());
+    fleet.advanceTime(70_000);
+
+    Dependency lost = readHeader(CHAT, chatId).dependencies().get(0);
+    assertThat(jobHolders.get(0).service.findRelease(author.id, lost)).isEqualTo(1);
   }
 
   @Test
