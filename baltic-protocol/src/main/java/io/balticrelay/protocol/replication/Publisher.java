@@ -282,13 +282,15 @@ public final class Publisher {
       return candidates.isEmpty() ? null : holders;
     }
     FeedPosition position = writer.getChannel().getLog().findOwnPost(postId);
-    if (position == null && candidates.isEmpty()) {
+    if (position == null
+        && candidates.isEmpty()
+        && !writer.getSaves().isRequestedAndPruned(postId)) {
       return null;
     }
     candidates.addAll(writer.getSaves().getCoverage().findHolders(position));
     holders = selectHolders(candidates);
     if (holders.isEmpty()) {
-      writer.getSaves().requestHolders();
+      writer.getSaves().requestHolders(postId, position);
     }
     return holders;
   }

@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Collects the acknowledgements of a channel's own messages until each is saved. It asks three
@@ -36,6 +37,7 @@ final class SaveTracker {
   private static final int HEDGE_MARGIN_MILLIS = 90;
 
   private static final int RETRY_MILLIS = 1_000;
+  private static final int MAX_REQUESTED_POST_COUNT = 16_384;
 
   /** Holders remember requests, so only the oldest batches need to be requested again. */
   private static final int MAX_RETRY_BATCH_COUNT = 32;
@@ -63,7 +65,10 @@ final class SaveTracker {
 
   private int postCount;
   private long lastSavedMillis;
-  private boolean areHoldersRequested;
+
+  /** The positions, null if pruned, of the posts outside the outbox that have lacked holders. */
+  private final Map<Long, @Nullable FeedPosition> requestedPositions = new LinkedHashMap<>(0);
+
   private long lastRetryMillis;
 
   /** Consecutive own messages that are acknowledged together. */
@@ -180,13 +185,26 @@ final class SaveTracker {
   }
 
   /** Reports that a client asks for a post that lacks holders, and that may be pruned. */
-  void requestHolders() {
-    areHoldersRequested = true;
+  void requestHolders(long postId, @Nullable FeedPosition position) {
+    requestedPositions.remove(postId);
+    requestedPositions.put(postId, position);
+    if (requestedPositions.size() > MAX_REQUESTED_POST_COUNT) {
+      requestedPositions.remove(requestedPositions.keySet().iterator().next());
+    }
+  }
+
+  /** Returns whether retention has removed a post for whose holders a client may be waiting. */
+  boolean isRequestedAndPruned(long postId) {
+    FeedPosition position = requestedPositions.get(postId);
+    return position == null
+        ? requestedPositions.containsKey(postId)
+        : channel.getLog().isBelowFloor(position);
   }
 
   /** Returns the unsaved heads or, if a client needs the holders of a pruned feed, its floor. */
   List<FeedPosition> findUnsavedEnds() {
-    FeedFloor floor = areHoldersRequested ? channel.findHighestFloor(context.getSelf()) : null;
+    FeedFloor floor =
+        requestedPositions.isEmpty() ? null : channel.findHighestFloor(context.getSelf());
     if (floor != null && channel.getLog().getHeads(context.getSelf()).isEmpty()) {
       return coverage.isEndSaved(floor.getPosition()) ? List.of() : List.of(floor.getPosition());
     }
