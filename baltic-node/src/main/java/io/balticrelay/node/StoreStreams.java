@@ -235,18 +235,16 @@ final class StoreStreams implements ChannelStreams {
   }
 
   /** Returns whether the message waits for a key as a non-member's, or in a paused channel. */
-  private boolean isUnreadable(String name, MemberId author, Dependency dependency) {
-    StoredMessage blocking = blockingMessages.get(dependency.channel());
-    if (blocking == null || !privateChannels.isPending(name, blocking)) {
-      return false;
-    }
-    ChannelReader reader = getReader(dependency.channel());
-    long offset = reader.findOffset(author, dependency.sequence(), dependency.tag());
-    long releaseSequence = offset == ABSENT ? releases.findRelease(author, dependency) : 0;
-    offset = releaseSequence > 0 ? reader.findOffset(author, releaseSequence) : offset;
-    return offset >= blocking.offset()
+  @Override
+  public boolean isUnreadable(ChannelId channel, long offset) {
+    String name = followedChannels.findName(channel);
+    StoredMessage blocking = blockingMessages.get(channel);
+    return name != null
+        && blocking != null
+        && offset >= blocking.offset()
+        && privateChannels.isPending(name, blocking)
         && (followedChannels.getPriority(name) == FetchPriority.PAUSED
-            || reader.read(offset - 1, 1, Integer.MAX_VALUE).stream()
+            || getReader(channel).read(offset - 1, 1, Integer.MAX_VALUE).stream()
                 .anyMatch(message -> privateChannels.isExcluded(name, message)));
   }
 
@@ -262,10 +260,13 @@ final class StoreStreams implements ChannelStreams {
     if (unopenedChannels.contains(dependency.channel())) {
       return List.of(ABSENT);
     }
+    List<Long> offsets = new ArrayList<>(findOffsets(author, dependency));
+    offsets.replaceAll(offset -> isUnreadable(dependency.channel(), offset) ? SKIPPED : offset);
+    return offsets;
+  }
+
+  private List<Long> findOffsets(MemberId author, Dependency dependency) {
     String name = followedChannels.findName(dependency.channel());
-    if (name != null && isUnreadable(name, author, dependency)) {
-      return List.of(NOT_AWAITED);
-    }
     // It precedes the search, since a channel becomes current after its messages are readable.
     boolean isCaughtUp = incompleteChannels.isCaughtUp(dependency.channel());
     ChannelReader reader = getReader(dependency.channel());

@@ -59,6 +59,11 @@ public interface ChannelStreams {
     return false;
   }
 
+  /** Returns whether the message at {@code offset} waits for a key that is not expected. */
+  default boolean isUnreadable(ChannelId channel, long offset) {
+    return false;
+  }
+
   /** Returns the offset of the next unpruned message of {@code author}, or {@link #ABSENT}. */
   long findNextOffset(ChannelId channel, MemberId author, long afterOffset);
 

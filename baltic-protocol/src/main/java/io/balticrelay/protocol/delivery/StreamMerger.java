@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -64,6 +65,9 @@ public final class StreamMerger {
   private boolean isScanComplete;
 
   private boolean hasDamage;
+
+  /** The channels whose last scan has stopped at damage or at a missing key. */
+  private final Set<ChannelId> stoppedChannels = new TreeSet<>();
 
   /** The incomplete channels before the current step's scan, which may have missed their ends. */
   private Set<ChannelId> incompleteChannels = Set.of();
@@ -255,12 +259,15 @@ public final class StreamMerger {
     }
   }
 
-  private void skipPrunedMessages(ChannelId channel) {
-    if (getScanOffset(channel) < streams.getFloorOffset(channel)) {
+  /** Returns whether the scan offset has advanced. */
+  private boolean skipPrunedMessages(ChannelId channel) {
+    boolean isBelowFloor = getScanOffset(channel) < streams.getFloorOffset(channel);
+    if (isBelowFloor) {
       StreamEntry gap = streams.getFloorEntry(channel);
       pendingGaps.put(channel, gap);
       scanPositions.put(channel, new ScanPosition(gap.offset(), gap.prefixHash(), 0));
     }
+    return isBelowFloor;
   }
 
   private void flushGaps(List<StreamEntry> output) {
@@ -272,7 +279,11 @@ public final class StreamMerger {
 
   /** Scans the channel that is furthest back in time. Returns false if none has more to read. */
   private boolean scanNextBatch(List<StreamEntry> output) {
-    channels.forEach(this::skipPrunedMessages);
+    for (ChannelId channel : channels) {
+      // A held message may wait for the gap.
+      isScanComplete &= !skipPrunedMessages(channel);
+    }
+    stoppedChannels.clear();
     List<ChannelId> candidates = new ArrayList<>(channels);
     candidates.removeIf(channel -> getScanOffset(channel) >= streams.getLastOffset(channel));
     candidates.sort(
@@ -294,6 +305,7 @@ public final class StreamMerger {
       if (!entries.isEmpty()) {
         return true;
       }
+      stoppedChannels.add(channel);
       hasDamage |= !streams.isAwaitingKey(channel);
     }
     return false;
@@ -465,6 +477,13 @@ public final class StreamMerger {
   }
 
   private boolean areOtherChannelsComplete(ChannelId channel, MemberId author) {
+    for (ChannelId other : stoppedChannels) {
+      if (!other.equals(channel)
+          && !streams.isAwaitingKey(other)
+          && hasUnscannedMessage(other, author, Long.MAX_VALUE)) {
+        return false;
+      }
+    }
     return Stream.concat(incompleteChannels.stream(), streams.getIncompleteChannels().stream())
         .allMatch(
             other ->
@@ -565,10 +584,10 @@ public final class StreamMerger {
   private DependencyState checkOffset(
       MemberId author, HeldRun run, Dependency dependency, long offset) {
     ChannelId channel = dependency.channel();
-    if (offset == ChannelStreams.SKIPPED) {
+    if (offset == ChannelStreams.SKIPPED || (offset == ChannelStreams.ABSENT && isReleased(run))) {
       return checkPredecessors(author, run, dependency);
     }
-    if ((offset == ChannelStreams.ABSENT && !isReleased(run)) || offset > getScanOffset(channel)) {
+    if (offset == ChannelStreams.ABSENT || offset > getScanOffset(channel)) {
       return DependencyState.AWAITED;
     }
     return findRun(author, channel, offset) == null
@@ -579,7 +598,12 @@ public final class StreamMerger {
   /** Returns the state of the messages that precede a skipped {@code dependency} in its feed. */
   private DependencyState checkPredecessors(
       MemberId author, HeldRun waiting, Dependency dependency) {
-    if (!isScanComplete) {
+    ChannelId channel = dependency.channel();
+    // A floor and its gap may have become durable between the scan and the lookup.
+    if (!isScanComplete
+        || (stoppedChannels.contains(channel)
+            ? hasUnscannedMessage(channel, author, dependency.sequence())
+            : getScanOffset(channel) < streams.getLastOffset(channel))) {
       return DependencyState.AWAITED;
     }
     for (HeldRun run : getRuns(author)) {
@@ -590,6 +614,18 @@ public final class StreamMerger {
       }
     }
     return DependencyState.DELIVERED;
+  }
+
+  /**
+   * Returns whether the next message of {@code author} is readable and below {@code endSequence}.
+   */
+  private boolean hasUnscannedMessage(ChannelId channel, MemberId author, long endSequence) {
+    long offset = streams.findNextOffset(channel, author, getScanOffset(channel));
+    if (offset == ChannelStreams.ABSENT || streams.isUnreadable(channel, offset)) {
+      return false;
+    }
+    StreamEntry position = streams.findPosition(channel, offset);
+    return position == null || position.sequence() < endSequence;
   }
 
   private boolean followsLastDelivered(StreamEntry entry) {

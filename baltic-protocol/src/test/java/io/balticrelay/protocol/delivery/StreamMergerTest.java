@@ -199,6 +199,53 @@ class StreamMergerTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
+  void waitsForPredecessorsBeyondDamage(boolean isAboveFloor) {
+    StreamEntry job = createEntry(JOBS, AUTHOR, 1);
+    StreamEntry skipped = createEntry(JOBS, AUTHOR, 2);
+    streams.skippedTags.add(skipped.tag());
+    streams.damagedChannels.add(JOBS);
+    streams.appendEntries(
+        job, isAboveFloor ? createEntry(CHAT, AUTHOR, 2) : createEntry(CHAT, AUTHOR, 1, skipped));
+    assertThat(mergeAll()).isEmpty();
+
+    streams.damagedChannels.clear();
+
+    assertThat(mergeAll()).containsExactly(1, 3);
+  }
+
+  @Test
+  void emitsGapThatArrivesDuringTheLookupBeforeTheWaitingMessage() {
+    StreamEntry pruned = createEntry(JOBS, AUTHOR, 1);
+    streams.appendEntries(createEntry(CHAT, AUTHOR, 1, pruned));
+    assertThat(mergeAll()).isEmpty();
+
+    streams.appendEntries(createEntry(JOBS, new MemberId(2), 1));
+    streams.lookupHook =
+        () -> {
+          if (streams.skippedTags.add(pruned.tag())) {
+            streams.appendEntries(pruned);
+            streams.floorOffsets.put(JOBS, 2L);
+          }
+        };
+
+    assertThat(mergeAll()).containsExactly(3, 0, 2);
+  }
+
+  @Test
+  void releasedMessageFollowsHeldPredecessorAboveAFloor() {
+    StreamEntry job = createEntry(JOBS, AUTHOR, 2);
+    StreamEntry absent = createEntry(JOBS, AUTHOR, 3);
+    streams.incompleteChannels.add(CHAT);
+    streams.appendEntries(job, createEntry(CHAT, AUTHOR, 1, absent));
+    assertThat(mergeAll()).isEmpty();
+
+    merger.releaseMessages(null);
+
+    assertThat(mergeAll()).containsExactly(1, 3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
   void emitsGapAfterCrashOnlyIfPrunedMessagesWereNotDelivered(boolean isAllDelivered) {
     streams.appendEntries(createEntry(CHAT, AUTHOR, 1), createEntry(CHAT, AUTHOR, 2));
     mergeAll();
@@ -375,6 +422,9 @@ class StreamMergerTest {
     /** As in a private channel, whose key is found to have arrived only by a read. */
     boolean isCompletedByRead;
 
+    final Set<ChannelId> damagedChannels = new TreeSet<>();
+    Runnable lookupHook = () -> {};
+
     boolean isAwaitingKey;
     int versionReadCount;
 
@@ -437,6 +487,13 @@ class StreamMergerTest {
 
     @Override
     public List<StreamEntry> readEntries(ChannelId channel, long afterOffset, int maxCount) {
+      if (damagedChannels.contains(channel)) {
+        return List.of();
+      }
+      return listEntries(channel, afterOffset, maxCount);
+    }
+
+    private List<StreamEntry> listEntries(ChannelId channel, long afterOffset, int maxCount) {
       if (isCompletedByRead) {
         incompleteChannels.remove(channel);
       }
@@ -452,6 +509,7 @@ class StreamMergerTest {
 
     @Override
     public List<Long> findDependency(MemberId author, Dependency dependency) {
+      lookupHook.run();
       return List.of(
           skippedTags.contains(dependency.tag())
               ? SKIPPED
@@ -459,7 +517,7 @@ class StreamMergerTest {
     }
 
     private long findOffset(ChannelId channel, long afterOffset, Predicate<StreamEntry> filter) {
-      return readEntries(channel, Math.max(afterOffset, getFloorOffset(channel)), Integer.MAX_VALUE)
+      return listEntries(channel, Math.max(afterOffset, getFloorOffset(channel)), Integer.MAX_VALUE)
           .stream()
           .filter(filter)
           .mapToLong(StreamEntry::offset)
