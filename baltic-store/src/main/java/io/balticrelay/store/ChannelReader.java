@@ -305,11 +305,7 @@ public final class ChannelReader {
           long firstSequence = Long.MAX_VALUE;
           boolean isBelowFloor = false;
           for (Branch branch : log.getIndex().copyFeed(author).getBranches()) {
-            // A floor counts once it is durable, and its gap has therefore reached the readers.
-            isBelowFloor |=
-                branch.hasFloor()
-                    && minSequence <= branch.getFloorSequence()
-                    && branch.getStartPosition() < end.position();
+            isBelowFloor |= isBelowDurableFloor(branch, minSequence, end.position());
             long sequence =
                 view.findTag(
                     author.value(),
@@ -426,12 +422,19 @@ public final class ChannelReader {
                         offset,
                         new HistoryReader(log, records).findDeliveredOffset(extent, sequence));
               }
-            } else if (branch.hasFloor() && sequence <= branch.getFloorSequence()) {
+            } else if (isBelowDurableFloor(branch, sequence, end.position())) {
               offset = Math.max(offset, BELOW_FLOOR);
             }
           }
           return offset;
         });
+  }
+
+  /** A floor counts once it is durable, and its gap has therefore reached the readers. */
+  private static boolean isBelowDurableFloor(Branch branch, long sequence, long endPosition) {
+    return branch.hasFloor()
+        && sequence <= branch.getFloorSequence()
+        && branch.getStartPosition() < endPosition;
   }
 
   /**

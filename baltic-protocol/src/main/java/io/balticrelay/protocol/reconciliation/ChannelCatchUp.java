@@ -24,9 +24,6 @@ public final class ChannelCatchUp {
   /** An application reads a page after each change of the preview, so pushes share one event. */
   private static final int PUSH_PREVIEW_DELAY_MILLIS = 500;
 
-  /** The seconds of a backlog between two calls of {@link OfferEvidence#recordOffers}. */
-  private static final int OFFER_RECORDING_TICK_COUNT = 5;
-
   private final Channel channel;
   private final NodeContext context;
   private final FetchScheduler scheduler;
@@ -387,7 +384,7 @@ public final class ChannelCatchUp {
   public void runMaintenance() {
     state.renewBarrier();
     evidence.runMaintenance();
-    offerEvidence.runMaintenance();
+    offerEvidence.runMaintenance(state.isFetching());
     cachedHeads.runMaintenance();
     updateState();
     // A full disk stops the download, but not the requests for evidence.
@@ -404,9 +401,6 @@ public final class ChannelCatchUp {
           && missingFeeds.getDueCount() > MIN_PREVIEWED_BACKLOG_COUNT
           && !download.hasLanSource()) {
         preview.requestPreview();
-      }
-      if (backlogTickCount % OFFER_RECORDING_TICK_COUNT == 0) {
-        offerEvidence.recordOffers();
       }
       preview.requestEvidence(backlogTickCount > 1);
     }

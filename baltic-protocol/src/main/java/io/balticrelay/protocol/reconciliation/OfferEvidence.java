@@ -2,6 +2,7 @@ package io.balticrelay.protocol.reconciliation;
 
 import io.balticrelay.protocol.channel.Channel;
 import io.balticrelay.protocol.channel.ChannelPeer;
+import io.balticrelay.protocol.channel.FetchPriority;
 import io.balticrelay.protocol.channel.NodeContext;
 import io.balticrelay.protocol.channel.StatusFrame;
 import io.balticrelay.protocol.identity.MemberId;
@@ -31,6 +32,9 @@ final class OfferEvidence {
   private static final int MAX_SOURCE_COUNT = 16;
   private static final int MAX_SOURCE_HEAD_COUNT = 256;
 
+  /** The seconds of a backlog between two calls of {@link #recordOffers}. */
+  private static final int RECORDING_TICK_COUNT = 5;
+
   /** The seconds online after which the retained heads expire. */
   private static final int EXPIRY_TICK_COUNT = 3_600;
 
@@ -44,6 +48,7 @@ final class OfferEvidence {
   private final BacklogEvidence evidence;
   private final StateStore state;
   private final Map<MemberId, List<FeedPosition>> retainedHeadsBySource = new LinkedHashMap<>(0);
+  private int backlogTickCount;
   private int remainingTickCount;
   private boolean isDirty;
 
@@ -69,8 +74,8 @@ final class OfferEvidence {
     }
   }
 
-  /** Records the due offers that no evidence covers. */
-  void recordOffers() {
+  /** Records the due offers that no evidence covers. On a slow link they may have expired. */
+  private void recordOffers() {
     Map<MemberId, List<FeedPosition>> headsBySource = new LinkedHashMap<>();
     for (MissingFeed feed : missingFeeds.getFeeds()) {
       for (MissingFeed.Offer offer : feed.offers) {
@@ -79,8 +84,7 @@ final class OfferEvidence {
         }
         if (feed.isOfferedByAnotherMember(offer)) {
           evidence.addHead(offer.peer, offer.head);
-        } else if (!offer.isExpired
-            && missingFeeds.getAnnouncer(offer.peer).hasDelivered
+        } else if (missingFeeds.getAnnouncer(offer.peer).hasDelivered
             && BacklogEvidence.getEvidenceSequence(offer.peer, offer.head)
                 == offer.head.sequence()) {
           headsBySource
@@ -126,7 +130,13 @@ final class OfferEvidence {
   }
 
   /** Called once a second while online. */
-  void runMaintenance() {
+  void runMaintenance(boolean isFetching) {
+    boolean hasBacklog =
+        isFetching && !missingFeeds.isEmpty() && channel.getPriority() != FetchPriority.PAUSED;
+    backlogTickCount = hasBacklog ? backlogTickCount + 1 : 0;
+    if (hasBacklog && backlogTickCount % RECORDING_TICK_COUNT == 0) {
+      recordOffers();
+    }
     if (retainedHeadsBySource.isEmpty() || channel.isCaughtUp() || --remainingTickCount <= 0) {
       clearRetainedHeads();
       return;

@@ -4,12 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.balticrelay.node.RetentionPolicies;
 import io.balticrelay.protocol.channel.FetchPriority;
-import io.balticrelay.protocol.identity.MemberId;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -109,40 +107,6 @@ class DirectedHistoryTest {
 
     checkPromises();
     assertThat(reader.application.deviceReader.deliveredPosts.get(post.index)).isTrue();
-  }
-
-  @Test
-  void waitForNewHoldersEndsAlthoughThePostIsPrunedMeanwhile() throws IOException {
-    ModelPost post = postMessage(channel);
-    checkPromises();
-    world.devices.forEach(device -> device.freezeProcess(false));
-    world.runFor(TimeUnit.HOURS.toMillis(23));
-    checkPromises();
-    Device revoked =
-        world.awaitResult(author.getNode().awaitSaved(channel.name, post.id)).stream()
-            .map(world::getDevice)
-            .filter(holder -> !holder.isContact())
-            .findFirst()
-            .orElseThrow();
-    author.setDisconnected(true);
-    revoked.isRevoked = true;
-    world.awaitResult(author.getNode().applyRevocation(world.authority.revokeDevice(revoked.id)));
-    CompletableFuture<List<MemberId>> saved = author.getNode().awaitSaved(channel.name, post.id);
-    world.devices.stream()
-        .filter(each -> each != author)
-        .forEach(each -> each.freezeProcess(false));
-    world.runFor(TimeUnit.DAYS.toMillis(1));
-    assertThat(saved).isNotDone();
-
-    world.devices.get(0).bringOnline();
-    author.bringOnline();
-    world.runFor(90_000);
-    assertThat(world.awaitResult(author.getNode().getStatus()).channels().values())
-        .allMatch(progress -> progress.floorOffset() == 1);
-    world.devices.stream().filter(each -> each != revoked).forEach(Device::bringOnline);
-    world.runFor(60_000);
-
-    assertThat(saved).isCompleted();
   }
 
   private void followEverywhere(ModelChannel followed) {

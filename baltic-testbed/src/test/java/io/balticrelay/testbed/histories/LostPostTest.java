@@ -1,0 +1,90 @@
+package io.balticrelay.testbed.histories;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.balticrelay.protocol.channel.FetchPriority;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A saved post in {@code chat} names a post of another channel that is lost. */
+class LostPostTest {
+  private static final int DEVICE_COUNT = 6;
+
+  private final ModelChannel chat = new ModelChannel("chat", null);
+  private World world;
+  private Device author;
+
+  /** All devices but the first contact. */
+  private List<Device> followers;
+
+  @BeforeEach
+  void startDevices(@TempDir Path directory) throws IOException {
+    world = new World(new Random(1), DEVICE_COUNT, directory, null);
+    for (int index = 0; index < DEVICE_COUNT; index++) {
+      world.devices.add(new Device(world, index));
+    }
+    followers = world.devices.subList(1, DEVICE_COUNT);
+    author = world.devices.get(2);
+    followers.forEach(Device::bringOnline);
+    followChannel(chat);
+  }
+
+  @AfterEach
+  void releaseDevices() {
+    world.devices.forEach(Device::releaseProcess);
+    world.engine.close();
+  }
+
+  @Test
+  void nonMemberPassesAReleaseThatNamesARecoveredPrivateHead() throws IOException {
+    ModelChannel secret =
+        new ModelChannel(world.awaitResult(author.getNode().createPrivateChannel("hr")), author);
+    author.getFollowing(secret).isMember = true;
+    author.getFollowing(secret).wasAdded = true;
+    followChannel(secret);
+    author.writeBackup();
+    postMessage(secret);
+    world.runFor(30_000);
+    author.setDisconnected(true);
+    world.runFor(5_000);
+    // The private post waits for its roster check, while its successor is saved.
+    postMessage(secret);
+    ModelPost successor = postMessage(chat);
+    author.setDisconnected(false);
+    world.awaitResult(author.getNode().awaitSaved(chat.name, successor.id));
+    author.killProcess();
+    author.replaceStore(true);
+    followers.stream().filter(Device::hasProcess).forEach(Device::closeProcess);
+
+    // The feed forks, so the release names the saved post as a head and not by a sequence number.
+    world.devices.get(0).bringOnline();
+    author.bringOnline();
+    postMessage(secret);
+    world.runFor(60_000);
+    followers.forEach(Device::bringOnline);
+    world.runFor(150_000);
+
+    StreamReader reader = world.devices.get(3).application.deviceReader;
+    reader.readToEnd();
+    assertThat(reader.deliveredPosts.get(successor.index)).isTrue();
+  }
+
+  private void followChannel(ModelChannel channel) {
+    world.channels.add(channel);
+    followers.forEach(device -> device.application.followChannel(channel, FetchPriority.NORMAL, 0));
+    world.runFor(30_000);
+  }
+
+  private ModelPost postMessage(ModelChannel channel) {
+    String prefix = channel.isPrivate() ? Operations.PRIVATE_LABEL_PREFIX : "post#";
+    ModelPost post = world.addPost(author, channel, prefix + world.posts.size() + " text");
+    world.awaitResult(author.application.submitPosts(List.of(post)));
+    return post;
+  }
+}
