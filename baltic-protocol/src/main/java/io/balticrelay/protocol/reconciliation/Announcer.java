@@ -19,8 +19,8 @@ final class Announcer {
   /** Whether the peer has failed to deliver an offer that it maintains. */
   boolean isStalled;
 
-  /** Whether the peer has delivered a requested range that was verified and appended. */
-  boolean hasDelivered;
+  /** When a requested range of the peer was last verified and appended, or -1. */
+  long verifiedMillis = -1;
 
   /** When the peer last delivered a part of the backlog. */
   long lastDeliveryMillis;

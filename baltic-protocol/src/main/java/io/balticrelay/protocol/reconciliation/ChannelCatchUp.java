@@ -436,7 +436,7 @@ public final class ChannelCatchUp {
       missingFeeds.getAnnouncer(sender).lastDeliveryMillis = context.getTimeMillis();
     }
     if (incoming.origin() != IncomingRange.Origin.PUSH && sender.isOpen()) {
-      missingFeeds.getAnnouncer(sender).hasDelivered = true;
+      missingFeeds.getAnnouncer(sender).verifiedMillis = context.getTimeMillis();
       state.onFetched(incoming);
     }
     cachedHeads.addRange(incoming.verified());

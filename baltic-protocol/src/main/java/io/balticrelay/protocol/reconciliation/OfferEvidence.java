@@ -25,7 +25,7 @@ import java.util.function.Predicate;
  *
  * <p>A head that two members offer is {@link BacklogEvidence}, since one of them is correct. The
  * head of a single source that has delivered verified ranges is only retained: it prevents {@code
- * current} while that source is absent, and expires.
+ * current} while that source is absent or slow, and expires.
  */
 final class OfferEvidence {
   private static final String STATE_KEY = "retained-offers";
@@ -34,6 +34,9 @@ final class OfferEvidence {
 
   /** The seconds of a backlog between two calls of {@link #recordOffers}. */
   private static final int RECORDING_TICK_COUNT = 5;
+
+  /** The time without a verified range after which a linked source is no longer awaited. */
+  private static final int SLOW_SOURCE_TIMEOUT_MILLIS = 180_000;
 
   /** The seconds online after which the retained heads expire. */
   private static final int EXPIRY_TICK_COUNT = 3_600;
@@ -84,7 +87,7 @@ final class OfferEvidence {
         }
         if (feed.isOfferedByAnotherMember(offer)) {
           evidence.addHead(offer.peer, offer.head);
-        } else if (missingFeeds.getAnnouncer(offer.peer).hasDelivered
+        } else if (missingFeeds.getAnnouncer(offer.peer).verifiedMillis >= 0
             && BacklogEvidence.getEvidenceSequence(offer.peer, offer.head)
                 == offer.head.sequence()) {
           headsBySource
@@ -107,14 +110,26 @@ final class OfferEvidence {
     remainingTickCount = EXPIRY_TICK_COUNT;
   }
 
-  /** Returns whether the log lacks a retained head whose source is not responsive and compared. */
+  /** Returns whether the log lacks a retained head whose source is absent or may be sending it. */
   boolean isAwaitingSource() {
     return !retainedHeadsBySource.isEmpty()
         && retainedHeadsBySource.entrySet().stream()
             .anyMatch(
                 entry ->
-                    !isCompared(entry.getKey(), peer -> true)
+                    !isCompared(entry.getKey(), peer -> !mayBeSending(peer))
                         && entry.getValue().stream().anyMatch(missingFeeds::isMissing));
+  }
+
+  /** A large message may take longer than an offer's lifetime. A current peer overrides that. */
+  private boolean mayBeSending(ChannelPeer source) {
+    Announcer announcer = missingFeeds.getAnnouncer(source);
+    long progressMillis = Math.max(announcer.verifiedMillis, announcer.lastDeliveryMillis);
+    return announcer.expiredCount > 0
+        && context.getTimeMillis() - progressMillis < SLOW_SOURCE_TIMEOUT_MILLIS
+        && channel.countPeers(
+                peer ->
+                    peer.isCompared() && channel.isSeed(peer) && !missingFeeds.isPenalized(peer))
+            == 0;
   }
 
   private boolean isCompared(MemberId source, Predicate<ChannelPeer> condition) {

@@ -167,6 +167,21 @@ class BacklogEvidenceTest {
     assertThat(phone.getStatus().syncState()).isEqualTo(SyncState.CURRENT);
   }
 
+  @Test
+  void staysUnknownUntilTimeoutWhileItsOnlyDeliveringSourceIsSlow() {
+    FakeDevice source = laptops.get(0);
+    startSlowFetchOfSingleMessages(List.of(source));
+    source.findLink(phone).stallBulkLane(400_000);
+
+    for (int second = 0; second < 170; second++) {
+      fleet.advanceTime(1_000);
+      assertThat(phone.getStatus().syncState()).isEqualTo(SyncState.UNKNOWN);
+    }
+    fleet.advanceTime(60_000);
+
+    assertThat(phone.getStatus().syncState()).isEqualTo(SyncState.CURRENT);
+  }
+
   private void startSlowFetchOfSingleMessages(List<FakeDevice> sources) {
     int feedCount = 20;
     for (int index = 0; index < feedCount; index++) {
