@@ -14,7 +14,7 @@ final class CheckSchedule {
   /** Messages that are unreadable for this long count as lost, so that peers supply them. */
   static final int LOSS_DELAY_TICK_COUNT = 10;
 
-  /** Bounds the wait for the first pass, and lets unreadable messages count as lost within it. */
+  /** For this long after the opening, every unreadable segment delays acknowledgements. */
   static final int MAX_OPENING_TICK_COUNT = 15;
 
   static final int MAX_RETRY_TICK_COUNT = 16;
@@ -32,13 +32,16 @@ final class CheckSchedule {
   private long passPosition;
   private long passEndPosition;
 
-  /** The end of the records whose check in that pass has finished. */
+  /** The end of the records that have been checked at least once. */
   private long checkedPosition;
+
+  private final long openingEndPosition;
 
   /** Begins a pass over a log that ends at {@code endPosition}. */
   CheckSchedule(SegmentDirectory directory, long endPosition) {
     this.directory = directory;
     passEndPosition = endPosition;
+    openingEndPosition = endPosition;
   }
 
   /** Counts a tick, in a log that ends at {@code endPosition}. */
@@ -67,13 +70,17 @@ final class CheckSchedule {
 
   /** Reports the end of the check that {@link #takeDueSegment} has started. */
   void finishDueCheck() {
-    checkedPosition = passPosition;
+    checkedPosition = Math.max(checkedPosition, passPosition);
   }
 
   /** Implements the result of {@link MessageStore#requestOpeningCheck}. */
   boolean isOpeningCheckPending() {
-    return tickCount < MAX_OPENING_TICK_COUNT
-        && (checkedPosition < passEndPosition || !retries.isEmpty());
+    for (Retry retry : retries.values()) {
+      if (retry.isOpeningCheck || tickCount < MAX_OPENING_TICK_COUNT) {
+        return true;
+      }
+    }
+    return checkedPosition < openingEndPosition;
   }
 
   /** Returns the messages of a segment that count as lost only because they were unreadable. */
@@ -88,11 +95,14 @@ final class CheckSchedule {
 
   /** Schedules another check of a segment, and updates {@link #getAbandonedSpans}. */
   void recordFailure(long startPosition, List<LostSpan> unreadableSpans) {
-    Retry retry = retries.computeIfAbsent(startPosition, unused -> new Retry(tickCount));
+    Retry retry =
+        retries.computeIfAbsent(
+            startPosition, unused -> new Retry(tickCount, checkedPosition < openingEndPosition));
     long failedTickCount = tickCount - retry.firstTick;
     retry.dueTick = tickCount + Math.max(1, Math.min(failedTickCount / 2, MAX_RETRY_TICK_COUNT));
     if (failedTickCount >= LOSS_DELAY_TICK_COUNT) {
       retry.abandonedSpans = unreadableSpans;
+      retry.isOpeningCheck = false;
     }
   }
 
@@ -101,7 +111,11 @@ final class CheckSchedule {
     long dueTick;
     List<LostSpan> abandonedSpans = List.of();
 
-    Retry(long firstTick) {
+    /** Whether the first pass has found the error, and the messages do not count as lost yet. */
+    boolean isOpeningCheck;
+
+    Retry(long firstTick, boolean isOpeningCheck) {
+      this.isOpeningCheck = isOpeningCheck;
       this.firstTick = firstTick;
     }
   }

@@ -238,11 +238,17 @@ public final class DiskStore implements MessageStore, Closeable {
   @Override
   public boolean requestOpeningCheck(ChannelId channel) {
     DiskChannelLog log = logs.get(channel);
-    if (log == null || !log.getOpenLog().isOpeningCheckPending()) {
+    if (log == null || !log.getOpenLog().requestOpeningCheck()) {
       return false;
     }
     verifier.prioritizeLog(log);
     return true;
+  }
+
+  @Override
+  public boolean hasUnreadableEnd(ChannelId channel) {
+    DiskChannelLog log = logs.get(channel);
+    return log != null && log.getOpenLog().hasUnreadableEnd();
   }
 
   @Override

@@ -63,7 +63,10 @@ final class LogRecovery {
       LogPrefix checkpoint,
       RecordConsumer consumer)
       throws IOException {
-    restoreLastSegment(context, directory, checkpoint);
+    Path unusedSegment = findUnusedLastSegment(directory, checkpoint);
+    if (unusedSegment != null) {
+      UnreadableSegments.restoreSegment(context, unusedSegment);
+    }
     try {
       directory.ensurePlainEnd(context.files());
     } catch (UnreadableFileException expected) {
@@ -99,15 +102,22 @@ final class LogRecovery {
     return last.activateSegment();
   }
 
-  private static void restoreLastSegment(
-      StoreContext context, SegmentDirectory directory, LogPrefix checkpoint) throws IOException {
+  /** Returns the renamed segment that {@link #replayLog} restores if it is readable, or null. */
+  static @Nullable Path findRestorableFile(SegmentDirectory directory, LogPrefix checkpoint)
+      throws IOException {
+    Path unusedSegment = findUnusedLastSegment(directory, checkpoint);
+    return unusedSegment == null ? null : UnreadableSegments.findLastRenamedFile(unusedSegment);
+  }
+
+  private static @Nullable Path findUnusedLastSegment(
+      SegmentDirectory directory, LogPrefix checkpoint) throws IOException {
     long start = directory.getStartPositions().last();
     Path segmentPath = directory.getSegmentPath(start);
-    if (checkpoint.position() <= start
-        && Disk.readFileBytes(segmentPath) == 0
-        && Files.notExists(directory.getIndexPath(start))) {
-      UnreadableSegments.restoreSegment(context, segmentPath);
-    }
+    return checkpoint.position() <= start
+            && Disk.readFileBytes(segmentPath) == 0
+            && Files.notExists(directory.getIndexPath(start))
+        ? segmentPath
+        : null;
   }
 
   private static SyncState readSyncState(

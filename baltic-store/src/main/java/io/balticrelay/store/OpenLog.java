@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * protocol thread. Any thread may create it; then the protocol thread owns it, except where noted.
  */
 final class OpenLog implements Closeable {
+  /** The interval between reports that acknowledgements wait for the opening check. */
+  private static final int SLOW_CHECK_TICK_COUNT = 30;
+
   /** The number of failed checkpoints whose rows stay in memory before appends fail too. */
   private static final int MAX_MEMTABLE_COUNT = 4;
 
@@ -58,6 +61,18 @@ final class OpenLog implements Closeable {
 
   private boolean hasReplacedCheckpoint;
   private @Nullable IOException checkpointFailure;
+
+  /** The renamed segment that continued the log at its opening, until it is deleted. */
+  private @Nullable Path unreadableEnd;
+
+  private final long openingEndPosition;
+  private boolean isEndCheckRunning;
+
+  /** The ticks since an acknowledgement first waited for the opening check, or -1. */
+  private long checkWaitTickCount = -1;
+
+  /** Whether a failed pruning step is repeated when the opening check has ended. */
+  private boolean isPruningDeferred;
 
   /**
    * Replays the records after {@code checkpoint}, and writes further checkpoints if they are many.
@@ -105,6 +120,8 @@ final class OpenLog implements Closeable {
     writer = new LogWriter(context, directory, segment);
     durableEnd = index.getEnd();
     checkSchedule = new CheckSchedule(directory, durableEnd.position());
+    openingEndPosition = durableEnd.position();
+    unreadableEnd = LogRecovery.findRestorableFile(directory, checkpoint.end());
     index.buildVector();
     checkSuspectSegments();
     directory.deleteSegmentsBefore(checkpoint.floor().position(), context.files());
@@ -318,6 +335,17 @@ final class OpenLog implements Closeable {
   /** Called once a second. */
   void runMaintenance() {
     checkSchedule.advanceTick(durableEnd.position());
+    if (checkSchedule.isOpeningCheckPending()) {
+      reportSlowOpeningCheck();
+    } else if (isPruningDeferred && !isPruning) {
+      isPruningDeferred = false;
+      long position = pruningEndPosition;
+      pruningEndPosition = 0;
+      updateIndex(() -> pruneBefore(position));
+    }
+    if (context.clock().getTickCount() % CheckSchedule.MAX_RETRY_TICK_COUNT == 0) {
+      checkUnreadableEnd();
+    }
     if (context.clock().getTickCount() % FLOOR_RETRY_TICK_COUNT == 0
         && checkpointFailure != null
         && !isCheckpointRunning
@@ -355,8 +383,55 @@ final class OpenLog implements Closeable {
         Math.min(durableEnd.position(), directory.findEndPosition(startPosition)) - startPosition);
   }
 
-  boolean isOpeningCheckPending() {
+  /** Returns whether the opening check is pending. */
+  boolean requestOpeningCheck() {
+    checkWaitTickCount = Math.max(0, checkWaitTickCount);
     return checkSchedule.isOpeningCheckPending();
+  }
+
+  private void reportSlowOpeningCheck() {
+    if (checkWaitTickCount >= 0 && ++checkWaitTickCount % SLOW_CHECK_TICK_COUNT == 0) {
+      context.reportFailure(
+          "acknowledge posts yet",
+          directory.getPath(),
+          new IOException(
+              "the check of the log is still running after " + checkWaitTickCount + " s"));
+    }
+  }
+
+  boolean hasUnreadableEnd() {
+    return unreadableEnd != null && index.getEnd().position() == openingEndPosition;
+  }
+
+  /** Requests a recovery, which restores {@link #unreadableEnd}, if that file is readable. */
+  private void checkUnreadableEnd() {
+    Path path = unreadableEnd;
+    if (path == null || !hasUnreadableEnd() || isEndCheckRunning || isClosed) {
+      return;
+    }
+    isEndCheckRunning = true;
+    context
+        .committer()
+        .runInBackground(
+            () -> {
+              boolean isDeleted = Files.notExists(path);
+              boolean isReadable = UnreadableSegments.isReadable(context.files(), path);
+              return () -> {
+                isEndCheckRunning = false;
+                if (isDeleted) {
+                  unreadableEnd = null;
+                } else if (isReadable && hasUnreadableEnd()) {
+                  requestRecovery(new IOException(path + " is readable again"));
+                } else if (hasUnreadableEnd()) {
+                  context.reportFailure(
+                      "read messages",
+                      directory.getPath(),
+                      new IOException(
+                          path.getFileName()
+                              + " is unreadable; delete it to abandon its messages"));
+                }
+              };
+            });
   }
 
   /** Implements {@link ChannelLog#pruneBefore}. */
@@ -409,7 +484,11 @@ final class OpenLog implements Closeable {
                 isPruning = false;
                 if (pruning != null && !isClosed) {
                   updateIndex(() -> index.applyPruning(pruning));
+                  isPruningDeferred = false;
                   requestCheckpoint();
+                } else if (checkSchedule.isOpeningCheckPending()) {
+                  // After that check, unreadable messages count as lost, and need no read.
+                  isPruningDeferred = true;
                 } else {
                   pruningEndPosition = 0;
                 }

@@ -216,9 +216,10 @@ final class SegmentDirectory {
     return suspects;
   }
 
-  /** Returns the size of the segments before compression. */
+  /** Returns the size of the segments before compression, including a renamed last one. */
   long measureSegments() throws IOException {
-    long byteCount = 0;
+    Path renamed = UnreadableSegments.findLastRenamedFile(getSegmentPath(segments.lastKey()));
+    long byteCount = renamed == null ? 0 : Disk.readFileBytes(renamed);
     for (Map.Entry<Long, StoredSegment> segment : segments.entrySet()) {
       long fileBytes = Disk.readFileBytes(segment.getValue().getPath());
       Long end = segments.higherKey(segment.getKey());

@@ -3,6 +3,7 @@ package io.balticrelay.store;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a last segment whose first record is unreadable under another name, so that a new segment
@@ -21,10 +22,15 @@ final class UnreadableSegments {
 
   /** Replaces the empty {@code segment} with its last renamed file, if that is readable again. */
   static void restoreSegment(StoreContext context, Path segment) throws IOException {
-    int fileCount = countRenamedFiles(segment);
-    if (fileCount > 0 && isReadable(context.files(), getRenamedPath(segment, fileCount - 1))) {
-      moveFile(context, getRenamedPath(segment, fileCount - 1), segment);
+    Path renamed = findLastRenamedFile(segment);
+    if (renamed != null && isReadable(context.files(), renamed)) {
+      moveFile(context, renamed, segment);
     }
+  }
+
+  static @Nullable Path findLastRenamedFile(Path segment) throws IOException {
+    int fileCount = countRenamedFiles(segment);
+    return fileCount == 0 ? null : getRenamedPath(segment, fileCount - 1);
   }
 
   /** Deletes the renamed files of the pruned {@code segment}, whose payloads have expired. */
@@ -46,7 +52,7 @@ final class UnreadableSegments {
     context.disk().syncDirectory(Disk.getParent(target));
   }
 
-  private static boolean isReadable(FileCache files, Path path) {
+  static boolean isReadable(FileCache files, Path path) {
     try {
       long fileBytes = Disk.readFileBytes(path);
       for (long position = 0; position < fileBytes; position += READ_CHUNK_BYTES) {

@@ -160,6 +160,22 @@ class ReadErrorTest extends SmallStoreFixture {
   }
 
   @Test
+  void openingCheckStaysPendingUntilItHasReadEverySegment() throws IOException {
+    store.appendSingly(feed);
+    store.restartStore();
+    store.getLog();
+
+    // The background tasks do not run, as on a slow disk.
+    for (int index = 0; index < 2 * CheckSchedule.MAX_OPENING_TICK_COUNT; index++) {
+      store.store.runMaintenance();
+    }
+
+    assertThat(store.store.requestOpeningCheck(CHANNEL)).isTrue();
+    store.advanceTime(60);
+    assertThat(store.store.requestOpeningCheck(CHANNEL)).isFalse();
+  }
+
+  @Test
   void findsLaterDamageWithinADay() throws IOException {
     store.appendSingly(feed);
     store.advanceTime(100);
@@ -417,6 +433,46 @@ class ReadErrorTest extends SmallStoreFixture {
 
     assertThat(store.getReader().getFloorOffset()).isZero();
     assertThat(store.listSegments().getIndexPath(0)).exists();
+  }
+
+  @Test
+  void pruningContinuesOnceUnreadableMessagesCountAsLost() throws IOException {
+    store.appendSingly(feed);
+    store.restartStore();
+    store.getLog();
+    Path segmentPath = store.listSegments().getSegmentPath(0);
+    store.disk.unreadableFile = segmentPath;
+
+    store.pruneBefore(store.getLog().getAppendPosition());
+    assertThat(store.getLog().isPruning()).isTrue();
+    store.advanceTime(60);
+
+    assertThat(store.getLog().isPruning()).isFalse();
+    assertThat(segmentPath).doesNotExist();
+  }
+
+  @Test
+  void sizeOfClosedLogIncludesRenamedSegment() throws IOException {
+    failFirstRecord(0);
+    openLogAfterTimeout();
+    store.close();
+    store.openStore();
+
+    assertThat(store.store.getLogBytes(CHANNEL)).isPositive();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void restoresRenamedSegmentWithoutRestart(int segmentIndex) throws IOException {
+    int messageCount = failFirstRecord(segmentIndex);
+    openLogAfterTimeout();
+    store.advanceTime(60);
+    store.assertDelivered(feed.subList(0, messageCount - 1));
+
+    store.disk.unreadableFile = null;
+    store.advanceTime(CheckSchedule.MAX_RETRY_TICK_COUNT);
+
+    store.assertDelivered(feed.subList(0, messageCount));
   }
 
   /** Ends the log with a segment of one unindexed, unreadable record. Returns the message count. */

@@ -81,10 +81,18 @@ public interface MessageStore {
 
   /**
    * Starts the search for damage that an open log had at its opening, and returns whether it is
-   * still pending. Until it ends, which takes a bounded time, {@link ChannelLog#contains} may be
-   * true for a message whose predecessors are unreadable.
+   * still pending. Until it ends, which takes one read of the log, {@link ChannelLog#contains} may
+   * be true for a message whose predecessors are unreadable.
    */
   default boolean requestOpeningCheck(ChannelId channel) {
+    return false;
+  }
+
+  /**
+   * Returns whether an open log ends before an unreadable segment. While the log stays open and
+   * unchanged, it regains those messages once they are readable.
+   */
+  default boolean hasUnreadableEnd(ChannelId channel) {
     return false;
   }
 
