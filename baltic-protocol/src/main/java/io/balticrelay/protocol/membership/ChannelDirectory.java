@@ -4,6 +4,7 @@ import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.link.LocalMember;
 import io.balticrelay.protocol.link.PeerRanking;
+import io.balticrelay.protocol.overlay.ArchiveVersion;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
 import io.balticrelay.protocol.port.Counter;
 import io.balticrelay.protocol.signaling.Route;
@@ -38,7 +39,12 @@ final class ChannelDirectory {
 
   private record Component(MemberId root, Route route, long expiryMillis) {}
 
-  private record Archive(long id, List<ChannelId> channels, Route route, long expiryMillis) {}
+  private record Archive(
+      long id,
+      List<ChannelId> channels,
+      Map<ChannelId, ArchiveVersion> versions,
+      Route route,
+      long expiryMillis) {}
 
   private final ChannelId scope;
   private final LocalMember self;
@@ -151,7 +157,7 @@ final class ChannelDirectory {
             : findScarceArchives(search.origin().id()));
   }
 
-  /** Only the first live archiver of a channel is told, or each would recruit a replica. */
+  /** Only one live archiver of each version is told, or each would recruit a replica. */
   private List<ChannelId> findScarceArchives(MemberId origin) {
     Archive archive = archivesByMember.get(origin);
     if (archive == null || !election.isStable(scope, CONCLUSIVE_MILLIS)) {
@@ -162,25 +168,46 @@ final class ChannelDirectory {
     return self.pickSample(channels, Search.MAX_QUERY_COUNT);
   }
 
+  /**
+   * Counts only the laptops with the version of {@code origin}; an unknown version matches all. The
+   * longest version always needs three. A shorter one is either a prefix or has diverged, which
+   * only a comparison can tell, so its archivers are told until a laptop has copied it.
+   */
   private boolean isScarce(ChannelId channel, MemberId origin) {
     long nowMillis = self.getTimeMillis();
     if (componentsByChannel.getOrDefault(channel, List.of()).stream()
         .anyMatch(component -> component.expiryMillis() > nowMillis)) {
       return false;
     }
-    boolean isOriginFirst = false;
+    ArchiveVersion expected =
+        Objects.requireNonNull(archivesByMember.get(origin)).versions().get(channel);
+    MemberId firstArchiver = null;
+    MemberId firstUncopiedArchiver = null;
+    boolean isLongest = true;
     int laptopCount = 0;
     for (MemberId member : archiversByChannel.getOrDefault(getArchiveKey(channel), Set.of())) {
       Archive archive = Objects.requireNonNull(archivesByMember.get(member));
-      if (archive.expiryMillis() > nowMillis) {
-        isOriginFirst |= member.equals(origin);
-        laptopCount += archive.route().member().isLaptop() ? 1 : 0;
-        if (!isOriginFirst || laptopCount >= MIN_LAPTOP_COUNT) {
+      ArchiveVersion version = archive.versions().get(channel);
+      if (archive.expiryMillis() <= nowMillis) {
+        continue;
+      } else if (expected != null && version != null && version.hash() != expected.hash()) {
+        isLongest &= version.messageCount() <= expected.messageCount();
+        if (!isLongest && expected.isCopied()) {
           return false;
         }
+        continue;
+      }
+      if (archive.route().member().isLaptop() && ++laptopCount >= MIN_LAPTOP_COUNT) {
+        return false;
+      }
+      if (firstArchiver == null) {
+        firstArchiver = member;
+      }
+      if (firstUncopiedArchiver == null && version != null && !version.isCopied()) {
+        firstUncopiedArchiver = member;
       }
     }
-    return true;
+    return origin.equals(isLongest ? firstArchiver : firstUncopiedArchiver);
   }
 
   /** If every member is a neighbor, each has heard of this root directly, and registers at once. */
@@ -232,7 +259,14 @@ final class ChannelDirectory {
     MemberId member = route.member().id();
     Archive previous = archivesByMember.get(member);
     List<ChannelId> channels = archive.channels();
+    Map<ChannelId, ArchiveVersion> versions = new HashMap<>();
+    for (ArchiveVersion version : archive.versions()) {
+      if (versions.size() < channels.size()) {
+        versions.put(version.channel(), version);
+      }
+    }
     if (previous != null && previous.id() == archive.id()) {
+      versions = channels.size() == previous.channels().size() ? versions : previous.versions();
       channels = previous.channels();
     } else if (channels.isEmpty()) {
       return false;
@@ -250,7 +284,8 @@ final class ChannelDirectory {
     }
     archivesByMember.put(
         member,
-        new Archive(archive.id(), channels, route, self.getTimeMillis() + ENTRY_LIFETIME_MILLIS));
+        new Archive(
+            archive.id(), channels, versions, route, self.getTimeMillis() + ENTRY_LIFETIME_MILLIS));
     return true;
   }
 

@@ -11,6 +11,7 @@ import io.balticrelay.protocol.link.LocalMember;
 import io.balticrelay.protocol.link.ProcessClock;
 import io.balticrelay.protocol.link.Session;
 import io.balticrelay.protocol.link.SessionTable;
+import io.balticrelay.protocol.overlay.ArchiveVersion;
 import io.balticrelay.protocol.overlay.CongestionLevel;
 import io.balticrelay.protocol.overlay.NatType;
 import io.balticrelay.protocol.overlay.Neighbor;
@@ -344,6 +345,11 @@ public final class MembershipService implements Membership, Overlay {
   @Override
   public void setArchivedChannels(Collection<ChannelId> channels) {
     partitionRepair.setArchivedChannels(channels);
+  }
+
+  @Override
+  public void setArchiveVersions(List<ArchiveVersion> versions) {
+    partitionRepair.setArchiveVersions(versions);
   }
 
   @Override

@@ -8,6 +8,7 @@ import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.link.Backoff;
 import io.balticrelay.protocol.link.LocalMember;
 import io.balticrelay.protocol.link.Session;
+import io.balticrelay.protocol.overlay.ArchiveVersion;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
 import io.balticrelay.protocol.port.Counter;
 import io.balticrelay.protocol.signaling.Offer;
@@ -144,7 +145,7 @@ final class PartitionRepair {
   private final Consumer<ChannelId> completionListener;
   private final List<DirectoryClient> directories = new ArrayList<>();
   private final Map<ChannelId, Discovery> discoveries = new LinkedHashMap<>();
-  private Search.Archive archive = new Search.Archive(Search.Archive.NO_ID, List.of());
+  private Search.Archive archive = Search.Archive.NONE;
   private final Set<ChannelId> scarceArchives = new LinkedHashSet<>();
   private long nextProbeMillis;
   private long nextBackupProbeMillis;
@@ -193,6 +194,12 @@ final class PartitionRepair {
     }
   }
 
+  void setArchiveVersions(List<ArchiveVersion> versions) {
+    int versionCount = Math.min(versions.size(), Search.Archive.MAX_VERSION_COUNT);
+    archive =
+        new Search.Archive(archive.id(), archive.channels(), versions.subList(0, versionCount));
+  }
+
   List<ChannelId> takeScarceArchives() {
     List<ChannelId> channels = new ArrayList<>(scarceArchives);
     scarceArchives.clear();
@@ -218,7 +225,9 @@ final class PartitionRepair {
   private void renewArchive(List<ChannelId> channels) {
     archive =
         new Search.Archive(
-            channels.isEmpty() ? Search.Archive.NO_ID : self.getRandom().nextLong() | 1, channels);
+            channels.isEmpty() ? Search.Archive.NO_ID : self.getRandom().nextLong() | 1,
+            channels,
+            archive.versions());
     directories.forEach(DirectoryClient::restartArchive);
   }
 
@@ -472,6 +481,7 @@ final class PartitionRepair {
     private final Registration archiveRegistration = new Registration();
     private final Set<ChannelId> withdrawnChannels = new LinkedHashSet<>();
     private boolean needsArchivedChannels;
+    private List<ArchiveVersion> sentVersions = List.of();
 
     /** The retries of many channels share frames, which a congested member could not afford. */
     private long nextRetryMillis;
@@ -539,11 +549,15 @@ final class PartitionRepair {
         int attemptCount = archiveRegistration.attemptCount++;
         archiveRegistration.dueMillis =
             nowMillis + RETRY_BACKOFF.getDelayMillis(attemptCount + 1, self.getRandom());
+        needsArchivedChannels |= !sentVersions.equals(archive.versions());
+        sentVersions = archive.versions();
         List<ChannelId> channels =
             needsArchivedChannels
                 ? self.pickSample(archive.channels(), Search.Archive.MAX_CHANNEL_COUNT)
                 : List.of();
-        sendSearch(List.of(), false, attemptCount, new Search.Archive(archive.id(), channels));
+        List<ArchiveVersion> versions = needsArchivedChannels ? sentVersions : List.of();
+        sendSearch(
+            List.of(), false, attemptCount, new Search.Archive(archive.id(), channels, versions));
       } else if (!withdrawnChannels.isEmpty()) {
         sendSearch(List.of(), false, 0, Search.Archive.NONE);
       }

@@ -3,6 +3,7 @@ package io.balticrelay.protocol.membership;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.link.ControlFrame;
+import io.balticrelay.protocol.overlay.ArchiveVersion;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
 import io.balticrelay.protocol.wire.FrameTypes;
 import io.balticrelay.protocol.wire.WireReader;
@@ -48,11 +49,13 @@ public record Search(
    * @param id new whenever the channels change or the origin reconnects; {@link #NO_ID} without
    *     logs
    * @param channels empty if the directory should have them under {@code id}
+   * @param versions those of {@code channels} that are known; earlier releases omit them
    */
-  record Archive(long id, List<ChannelId> channels) {
+  record Archive(long id, List<ChannelId> channels, List<ArchiveVersion> versions) {
     static final long NO_ID = 0;
-    static final Archive NONE = new Archive(NO_ID, List.of());
+    static final Archive NONE = new Archive(NO_ID, List.of(), List.of());
     static final int MAX_CHANNEL_COUNT = 16_384;
+    static final int MAX_VERSION_COUNT = 2_048;
   }
 
   public static Search readFrom(WireReader reader) {
@@ -82,7 +85,9 @@ public record Search(
         new Archive(
             fields.getArchiveId(),
             WireReader.decodePacked(
-                fields.getArchivedChannels(), Archive.MAX_CHANNEL_COUNT, ChannelId::readFrom)));
+                fields.getArchivedChannels(), Archive.MAX_CHANNEL_COUNT, ChannelId::readFrom),
+            WireReader.decodePacked(
+                fields.getArchiveVersions(), Archive.MAX_VERSION_COUNT, ArchiveVersion::readFrom)));
   }
 
   /** Returns the frame for the next hop. */
@@ -114,7 +119,9 @@ public record Search(
             .setAcceptsNearbyCarriers(acceptsNearbyCarriers)
             .setWithdrawnChannels(WireWriter.encodePacked(withdrawnChannels, ChannelId::writeTo))
             .setArchiveId(archive.id())
-            .setArchivedChannels(WireWriter.encodePacked(archive.channels(), ChannelId::writeTo));
+            .setArchivedChannels(WireWriter.encodePacked(archive.channels(), ChannelId::writeTo))
+            .setArchiveVersions(
+                WireWriter.encodePacked(archive.versions(), ArchiveVersion::writeTo));
     for (Query query : queries) {
       fields.addQueries(
           MembershipSchema.Search.Query.newBuilder()

@@ -19,7 +19,7 @@ import java.util.List;
  * @param needsArchivedChannels whether the directory lacks the channels of the origin's archive id
  * @param channels the channels of the answered queries
  * @param scarceArchives some of the origin's archives that no online member carries, and that fewer
- *     than three online laptops hold
+ *     than three online laptops hold in the origin's version
  */
 public record SearchReply(
     ChannelId directory,

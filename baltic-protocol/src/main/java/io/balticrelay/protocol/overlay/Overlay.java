@@ -81,9 +81,12 @@ public interface Overlay {
    */
   void setArchivedChannels(Collection<ChannelId> channels);
 
+  /** Sets the known versions of the archives. Unlike a new archive, a change causes no link. */
+  default void setArchiveVersions(List<ArchiveVersion> versions) {}
+
   /**
    * Returns the archived channels that, as a directory has reported since the last call, no online
-   * member carries and fewer than three online laptops hold.
+   * member carries and fewer than three online laptops hold in this member's version.
    */
   default List<ChannelId> takeScarceArchives() {
     return List.of();

@@ -52,6 +52,7 @@ final class ArchiveClient {
 
   private final Map<Link, Attempt> attempts = new HashMap<>();
 
+  private boolean hasSeenArchive;
   private long historyStartMillis;
   private long lingerEndMillis = Long.MIN_VALUE;
   private long comparisonDeadlineMillis = Long.MIN_VALUE;
@@ -90,7 +91,13 @@ final class ArchiveClient {
     return context.getTimeMillis() < comparisonDeadlineMillis && hasUncomparedArchive();
   }
 
+  /** Returns whether any neighbor has advertised an archive since the channel was opened. */
+  boolean hasSeenArchive() {
+    return hasSeenArchive;
+  }
+
   void onAdvertisement(Link link) {
+    hasSeenArchive = true;
     archives.add(link);
     openArchives.add(link);
     visitedArchives.remove(link);

@@ -91,8 +91,7 @@ public final class ChannelReplication {
           case REPLICA -> !placement.isReplicaRedundant();
           case FORMER_FOLLOWER -> false;
           // Only the checks of an open log find the end of a read error.
-          case ARCHIVE ->
-              !channel.getPeers().isEmpty() || !channel.getLog().getDamagedFeedLengths().isEmpty();
+          case ARCHIVE -> !channel.getPeers().isEmpty() || copies.isDamaged();
         };
   }
 
@@ -128,6 +127,10 @@ public final class ChannelReplication {
 
   boolean isCopyConfirmed() {
     return copies.isCopyConfirmed();
+  }
+
+  boolean isArchiveCopied() {
+    return copies.isArchiveCopied();
   }
 
   Set<MemberId> getRetirementHolders() {

@@ -9,6 +9,7 @@ import io.balticrelay.protocol.context.Alarm;
 import io.balticrelay.protocol.context.StoredValue;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.overlay.ArchiveVersion;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
 import io.balticrelay.protocol.port.ChannelLog;
 import io.balticrelay.protocol.port.Counter;
@@ -77,6 +78,7 @@ public final class ChannelTable implements LogPruner.Host {
   private final Map<ChannelId, Set<MemberId>> handedOverArchives = new HashMap<>();
 
   private final ArchiveHolders archiveHolders;
+  private final ArchiveVersions archiveVersions;
   private final ArchiveRecruiter archiveRecruiter;
   private final RecruiterShares shares;
   private final Alarm checkAlarm;
@@ -106,6 +108,7 @@ public final class ChannelTable implements LogPruner.Host {
     this.sessions = sessions;
     this.storedReplicas = new StoredValue(context, "carried-channels", this::writeReplicas);
     this.archiveHolders = new ArchiveHolders(context);
+    this.archiveVersions = new ArchiveVersions(context);
     this.archiveRecruiter = new ArchiveRecruiter(context);
     this.shares = new RecruiterShares(context);
     this.checkAlarm = context.createAlarm(this::checkNextArchive);
@@ -281,7 +284,9 @@ public final class ChannelTable implements LogPruner.Host {
     ids.removeIf(
         id ->
             isOpen(id)
-                || (archiveHolders.isSaved(id) && (!context.isRetiring() || isHandedOver(id))));
+                || (archiveHolders.isSaved(id)
+                    && archiveVersions.getHash(id) != ArchiveVersion.UNKNOWN_HASH
+                    && (!context.isRetiring() || isHandedOver(id))));
     return ids;
   }
 
@@ -372,7 +377,7 @@ public final class ChannelTable implements LogPruner.Host {
               ? getQuota().bytes() / 2
               : 0;
       if (newBytes >= getFreeQuotaBytes(id, link.getId(), measureUnfollowedLogs()) - reservedBytes
-          || (isArchiveRequest && archivedBytes.containsKey(id))
+          || (isArchiveRequest && hasArchiveVersion(id, recruit.archiveHash()))
           || !canCarry(id)
           || context.isRetiring()
           || (recruiters.size() >= getQuota().replicaCount()
@@ -391,6 +396,11 @@ public final class ChannelTable implements LogPruner.Host {
       publishChannels();
     }
     sessions.openPeer(id, link);
+  }
+
+  private boolean hasArchiveVersion(ChannelId id, long hash) {
+    return archivedBytes.containsKey(id)
+        && (hash == ArchiveVersion.UNKNOWN_HASH || hash == archiveVersions.getHash(id));
   }
 
   /**
@@ -463,12 +473,14 @@ public final class ChannelTable implements LogPruner.Host {
     }
     storedReplicas.flush();
     archiveHolders.flush();
+    archiveVersions.flush();
     shares.flush();
     checkNextArchive();
     for (ChannelId id : context.getOverlay().takeScarceArchives()) {
       Long archiveBytes = archivedBytes.get(id);
       if (archiveBytes != null && archiveBytes > 0) {
-        context.tryStoreOperation(() -> archiveRecruiter.recruitReplica(id, archiveBytes));
+        context.tryStoreOperation(
+            () -> archiveRecruiter.recruitReplica(id, archiveBytes, archiveVersions.getHash(id)));
       }
     }
   }
@@ -487,15 +499,20 @@ public final class ChannelTable implements LogPruner.Host {
     openChannels.remove(id);
     recruiters.remove(id);
     storedReplicas.markDirty();
-    archiveLog(id);
+    archiveLog(id, channel.isArchiveCopied());
   }
 
-  private void archiveLog(ChannelId id) {
+  private void archiveLog(ChannelId id, boolean isCopied) {
     ChannelLog log = context.getStore().openLog(id);
-    boolean isEmpty = log.getMessageCount() == 0 && log.getDamagedFeedLengths().isEmpty();
+    boolean isEmpty =
+        log.getMessageCount() == 0
+            && log.getDamagedFeedLengths().isEmpty()
+            && !context.getStore().hasUnreadableEnd(id);
+    archiveVersions.recordVersion(id, log, isCopied);
     context.getStore().closeLog(id);
     if (isEmpty && !mayHaveRequiredStatements(id)) {
       shares.removeChannel(id);
+      archiveVersions.removeChannel(id);
       archivedBytes.remove(id);
       archiveHolders.removeChannel(id);
     } else {
@@ -539,9 +556,11 @@ public final class ChannelTable implements LogPruner.Host {
   @Override
   public void closeArchive(ChannelId id) {
     int previousCount = archivedBytes.size();
-    archiveLog(id);
+    archiveLog(id, false);
     if (archivedBytes.size() != previousCount) {
       publishChannels();
+    } else {
+      publishVersions();
     }
   }
 
@@ -562,6 +581,7 @@ public final class ChannelTable implements LogPruner.Host {
     }
     if (role != Channel.Role.ARCHIVE) {
       handedOverArchives.remove(id);
+      archiveVersions.removeChannel(id);
       archivedBytes.remove(id);
       archiveHolders.removeChannel(id);
     }
@@ -594,7 +614,12 @@ public final class ChannelTable implements LogPruner.Host {
         .setCarriedChannels(
             carried.subList(0, Math.min(carried.size(), PeerDescriptor.MAX_CHANNEL_COUNT)));
     context.getOverlay().setArchivedChannels(archived);
+    publishVersions();
     context.getLinks().forEach(this::updateLink);
+  }
+
+  private void publishVersions() {
+    context.getOverlay().setArchiveVersions(archiveVersions.listVersions(archivedBytes.keySet()));
   }
 
   private Quota getQuota() {

@@ -30,6 +30,9 @@ final class CopyTracker {
   /** How long the membership may search for existing carriers before neighbors are recruited. */
   private static final int SEARCH_MILLIS = 3_000;
 
+  /** How long a peer may neither acknowledge nor gain a message before another is recruited. */
+  private static final int PROGRESS_TIMEOUT_MILLIS = 15_000;
+
   private final Channel channel;
   private final NodeContext context;
   private final StatementSet statements;
@@ -42,9 +45,16 @@ final class CopyTracker {
   private final Set<ChannelPeer> matchedPeers = new HashSet<>();
 
   private final Map<ChannelPeer, Set<FeedPosition>> unacknowledgedHeads = new HashMap<>();
+  private final Map<ChannelPeer, Progress> progressByPeer = new HashMap<>();
   private @Nullable List<FeedPosition> heads;
   private boolean wasDamaged;
   private long startMillis;
+
+  /** The log's message count when a laptop last completed a visit to this archive. */
+  private long copiedMessageCount = -1;
+
+  /** A peer's highest message count, and the time at which it was first seen. */
+  private record Progress(long messageCount, long timeMillis) {}
 
   CopyTracker(Channel channel, StatementSet statements, ReplicaPlacement placement) {
     this.channel = channel;
@@ -75,16 +85,28 @@ final class CopyTracker {
     return channel.countPeers(this::hasCopy) > 0;
   }
 
-  /** In a busy channel the vectors rarely match, so one match counts while the peer is current. */
+  /** Returns whether a laptop has fetched all of this archive. */
+  boolean isArchiveCopied() {
+    return copiedMessageCount == channel.getLog().getMessageCount();
+  }
+
+  /**
+   * In a busy channel the logs rarely match, so one match counts while the peer is current. A peer
+   * with {@code since} never counts: this log may have messages from before its own {@code since}.
+   */
   private boolean hasCopy(ChannelPeer peer) {
     return hasSameStatements(peer)
-        && peer.getHistoryStartMillis() <= channel.getSinceMillis()
+        && peer.isHolder()
         && (hasSameVector(peer) || (matchedPeers.contains(peer) && peer.isCaughtUp()));
   }
 
+  /** A floor hides missing messages from the vector. Only retention explains a lower count. */
   private boolean hasSameVector(ChannelPeer peer) {
     StatusFrame status = peer.getStatus();
-    return status != null && status.vectorHash() == channel.getLog().getVectorHash();
+    return status != null
+        && status.vectorHash() == channel.getLog().getVectorHash()
+        && (status.messageCount() >= channel.getLog().getMessageCount()
+            || (status.hasRetentionPolicy() && peer.isCaughtUp()));
   }
 
   private boolean hasSameStatements(ChannelPeer peer) {
@@ -92,8 +114,9 @@ final class CopyTracker {
     return status != null && status.statementHash() == statements.summarizeItems(0, -1).hash();
   }
 
-  private boolean isDamaged() {
-    return !channel.getLog().getDamagedFeedLengths().isEmpty();
+  boolean isDamaged() {
+    return !channel.getLog().getDamagedFeedLengths().isEmpty()
+        || context.getStore().hasUnreadableEnd(channel.getId());
   }
 
   void onStatus(ChannelPeer peer) {
@@ -104,6 +127,15 @@ final class CopyTracker {
 
   /** Forgets an incomplete acknowledgement, since the peer may return with another disk. */
   void removePeer(ChannelPeer peer) {
+    if (channel.getRole() == Channel.Role.ARCHIVE
+        && peer.getLink().isLaptop()
+        && peer.isHolder()
+        && peer.isCaughtUp()
+        && context.getLinks().contains(peer.getLink())) {
+      // ArchiveClient closes the channel on an open link once it has fetched everything.
+      copiedMessageCount = channel.getLog().getMessageCount();
+    }
+    progressByPeer.remove(peer);
     matchedPeers.remove(peer);
     unacknowledgedHeads.remove(peer);
   }
@@ -125,16 +157,33 @@ final class CopyTracker {
       return;
     }
     channel.getPeers().forEach(this::requestAcknowledgement);
+    channel.getPeers().forEach(this::recordProgress);
     int shortage =
         Publisher.HOLDER_COUNT
             - holders.size()
-            - channel.countPeers(peer -> peer.isHolder() && !holders.contains(peer.getId()));
+            - channel.countPeers(this::isAcknowledgementExpected);
     if (shortage > 0) {
       context.getOverlay().requestLink(channel.getId());
       if (context.getTimeMillis() - startMillis >= SEARCH_MILLIS) {
         placement.recruitNeighbors(shortage, RecruitFrame.Kind.SAVING, true);
       }
     }
+  }
+
+  private void recordProgress(ChannelPeer peer) {
+    StatusFrame status = peer.getStatus();
+    Progress previous = progressByPeer.get(peer);
+    if (status != null && (previous == null || status.messageCount() > previous.messageCount())) {
+      progressByPeer.put(peer, new Progress(status.messageCount(), context.getTimeMillis()));
+    }
+  }
+
+  private boolean isAcknowledgementExpected(ChannelPeer peer) {
+    Progress progress = progressByPeer.get(peer);
+    return peer.isHolder()
+        && !holders.contains(peer.getId())
+        && progress != null
+        && context.getTimeMillis() - progress.timeMillis() < PROGRESS_TIMEOUT_MILLIS;
   }
 
   private void requestAcknowledgement(ChannelPeer peer) {

@@ -2,6 +2,7 @@ package io.balticrelay.protocol.replication;
 
 import io.balticrelay.protocol.channel.ChannelFrame;
 import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.overlay.ArchiveVersion;
 import io.balticrelay.protocol.wire.FrameTypes;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
@@ -11,8 +12,9 @@ import io.balticrelay.protocol.wire.schema.ReplicationSchema;
  * Asks the receiver to become a replica. It accepts by opening the channel on the link.
  *
  * @param payloadBytes the size of the channel's history, for the receiver's quota
+ * @param archiveHash for {@link Kind#ARCHIVE}, the sender's {@link ArchiveVersion#hash}
  */
-public record RecruitFrame(ChannelId channel, long payloadBytes, Kind kind)
+public record RecruitFrame(ChannelId channel, long payloadBytes, Kind kind, long archiveHash)
     implements ChannelFrame {
   /** The reason for a request, or the answer to one. */
   public enum Kind {
@@ -24,7 +26,7 @@ public record RecruitFrame(ChannelId channel, long payloadBytes, Kind kind)
     REFUSAL,
     /** Like {@link #AVAILABILITY}, from a replica that sees no follower. */
     UNFOLLOWED,
-    /** Like {@link #UNFOLLOWED}, from an archive. Only a member without the log accepts. */
+    /** Like {@link #UNFOLLOWED}, from an archive. A member with the same version refuses. */
     ARCHIVE
   }
 
@@ -32,12 +34,17 @@ public record RecruitFrame(ChannelId channel, long payloadBytes, Kind kind)
     this(channel, payloadBytes, Kind.AVAILABILITY);
   }
 
+  public RecruitFrame(ChannelId channel, long payloadBytes, Kind kind) {
+    this(channel, payloadBytes, kind, ArchiveVersion.UNKNOWN_HASH);
+  }
+
   public static RecruitFrame readFrom(ChannelId channel, WireReader reader) {
     ReplicationSchema.Recruit fields = reader.readProto(ReplicationSchema.Recruit.parser());
     return new RecruitFrame(
         channel,
         WireReader.requireRange("payloadBytes", fields.getPayloadBytes(), 0, Long.MAX_VALUE),
-        WireReader.decodeEnum(fields.getKindValue(), Kind.values()));
+        WireReader.decodeEnum(fields.getKindValue(), Kind.values()),
+        fields.getArchiveHash());
   }
 
   @Override
@@ -51,6 +58,7 @@ public record RecruitFrame(ChannelId channel, long payloadBytes, Kind kind)
         ReplicationSchema.Recruit.newBuilder()
             .setPayloadBytes(payloadBytes)
             .setKindValue(WireWriter.encodeEnum(kind))
+            .setArchiveHash(archiveHash)
             .build());
   }
 }

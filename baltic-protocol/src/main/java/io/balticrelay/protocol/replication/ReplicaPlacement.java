@@ -5,6 +5,7 @@ import io.balticrelay.protocol.channel.ChannelPeer;
 import io.balticrelay.protocol.channel.Link;
 import io.balticrelay.protocol.channel.NodeContext;
 import io.balticrelay.protocol.channel.StatusFrame;
+import io.balticrelay.protocol.channel.SyncState;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.link.RateLimiter;
 import io.balticrelay.protocol.overlay.CongestionLevel;
@@ -31,6 +32,11 @@ final class ReplicaPlacement {
 
   /** How long a replica carries a channel in which it sees no follower and no new message. */
   private static final int IDLE_MILLIS = 3_600_000;
+
+  /**
+   * How long a log that is behind must not grow before its missing messages count as unavailable.
+   */
+  private static final int STALLED_FETCH_MILLIS = 60_000;
 
   /** How long a neighbor that has not accepted a request ranks behind the others. */
   private static final int REQUEST_MEMORY_MILLIS = 600_000;
@@ -114,10 +120,15 @@ final class ReplicaPlacement {
     }
   }
 
-  /** Returns whether a replica should stop carrying the channel. */
+  /**
+   * Returns whether a replica should stop carrying the channel. One that is too idle to recruit
+   * does so at the first shortage, because no archive recruits while a carrier exists.
+   */
   boolean isReplicaRedundant() {
     long nowMillis = context.getTimeMillis();
-    return nowMillis - neededMillis > REDUNDANT_MILLIS || nowMillis - activeMillis > IDLE_MILLIS;
+    return nowMillis - neededMillis > REDUNDANT_MILLIS
+        || nowMillis - activeMillis
+            > (nowMillis > laptopDeadlineMillis ? IDLE_MILLIS / 2 : IDLE_MILLIS);
   }
 
   /** Called once a second. */
@@ -142,10 +153,7 @@ final class ReplicaPlacement {
     int laptopCount = estimateLaptopCount();
     isLarge &= channel.countPeers(ReplicaPlacement::hasSince) == 0;
     isLarge |= laptopCount >= LARGE_LAPTOP_COUNT;
-    if (!channel.isCaughtUp()
-        || channel.getHistoryStartMillis() > 0
-        || isEmpty
-        || laptopCount >= Publisher.HOLDER_COUNT) {
+    if (!needsLaptop(laptopCount, isEmpty)) {
       laptopDeadlineMillis = nowMillis + SHORTAGE_MILLIS;
     }
     long stallMillis = Math.max(saves.getStallMillis(), channel.getRosterWaitMillis());
@@ -163,6 +171,23 @@ final class ReplicaPlacement {
           1, isFollowed ? RecruitFrame.Kind.AVAILABILITY : RecruitFrame.Kind.UNFOLLOWED, true);
       laptopDeadlineMillis = nowMillis + context.addJitter(SHORTAGE_MILLIS);
     }
+  }
+
+  /**
+   * No archive recruits while a carrier exists, so a carrier that lacks messages must do so too.
+   */
+  private boolean needsLaptop(int laptopCount, boolean isEmpty) {
+    if (channel.getHistoryStartMillis() > 0) {
+      // The first carrier of the whole history visits the archives, and recruits the others.
+      return archives.hasSeenArchive()
+          && !context.isRetiring()
+          && laptopCount <= (context.isLaptop() ? 1 : 0)
+          && channel.countPeers(ChannelPeer::isHolder) == 0;
+    }
+    boolean isStalled =
+        channel.getSyncState() == SyncState.BEHIND && getIdleMillis() > STALLED_FETCH_MILLIS;
+    return laptopCount < Publisher.HOLDER_COUNT
+        && (isEmpty ? isStalled && archives.hasSeenArchive() : isStalled || channel.isCaughtUp());
   }
 
   private void recruitHolders(long stallMillis) {

@@ -96,4 +96,46 @@ class RetirementTest {
     assertThat(holders.get(0).getHolders(postId))
         .containsExactlyInAnyOrder(holders.get(1).id, holders.get(2).id, phone.id);
   }
+
+  @Test
+  void peerWithSameSinceIsNoCopy() {
+    List<FakeDevice> holders = createHolders(1);
+    holders.forEach(holder -> holder.service.setSince(CHANNEL, 1_000));
+    fleet.advanceTime(10_000);
+
+    assertThat(holders.get(0).service.listUnconfirmedLogs()).containsExactly(CHANNEL);
+  }
+
+  @Test
+  void replacesFollowersThatNeverAcknowledge() {
+    List<FakeDevice> holders = createHolders(1);
+    holders.subList(1, 4).forEach(holder -> holder.store.isOpeningCheckPending = true);
+    FakeDevice retiring = holders.get(0);
+    addPhones(3, List.of(retiring));
+
+    retiring.service.startRetirement();
+    fleet.advanceTime(40_000);
+
+    assertThat(retiring.service.listUnconfirmedLogs()).isEmpty();
+  }
+
+  @Test
+  void replicasThatAreTooIdleToRecruitBecomeArchivesAtShortage() {
+    FakeDevice author = fleet.addFollower(DeviceClass.PHONE);
+    List<FakeDevice> replicas = fleet.addBystanders(3, DeviceClass.LAPTOP);
+    fleet.linkToAll(author, replicas);
+    fleet.linkToAll(replicas.get(0), replicas.subList(1, 3));
+    fleet.linkDevices(replicas.get(1), replicas.get(2));
+    author.postMessage();
+    fleet.advanceTime(30_000);
+    author.disconnect();
+    fleet.advanceTime(1_830_000);
+    assertThat(replicas).allMatch(replica -> replica.getDescriptor().carriesChannel(CHANNEL));
+
+    replicas.get(2).disconnect();
+    fleet.advanceTime(40_000);
+
+    assertThat(replicas.subList(0, 2))
+        .allMatch(replica -> replica.archivedChannels.contains(CHANNEL));
+  }
 }
