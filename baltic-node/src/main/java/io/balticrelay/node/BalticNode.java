@@ -8,6 +8,7 @@ import io.balticrelay.protocol.membership.Membership;
 import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.messaging.Messaging;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
+import io.balticrelay.protocol.port.MessageStore.SyncCallback;
 import io.balticrelay.protocol.reconciliation.Statement;
 import io.balticrelay.protocol.signaling.TooManyInvitesException;
 import io.balticrelay.protocol.sync.Digest;
@@ -235,7 +236,9 @@ public final class BalticNode implements AutoCloseable {
   public CompletableFuture<Void> releaseHeldMessages(MemberId author) {
     Objects.requireNonNull(author, "author");
     return futures.publishResult(
-        syncAfter(engine.calls.runCall(() -> engine.privateChannels.releaseAuthor(author)))
+        syncAfter(
+                engine.store::syncWrites,
+                engine.calls.runCall(() -> engine.privateChannels.releaseAuthor(author)))
             .thenCompose(skipped -> engine.subscriptions.releaseHeldMessages(author)));
   }
 
@@ -482,7 +485,9 @@ public final class BalticNode implements AutoCloseable {
     ChannelId id = resolveId(channel);
     Statement statement = StatementText.parseStatement("retention policy", policy);
     return futures.publishResult(
-        syncAfter(runIfFollowed(channel, () -> messaging.applyRetention(id, statement))));
+        syncAfter(
+            callback -> engine.store.syncWrites(id, callback),
+            runIfFollowed(channel, () -> messaging.applyRetention(id, statement))));
   }
 
   /**
@@ -502,12 +507,13 @@ public final class BalticNode implements AutoCloseable {
             }));
   }
 
-  private CompletableFuture<Void> syncAfter(CompletableFuture<Void> change) {
+  private CompletableFuture<Void> syncAfter(
+      Consumer<SyncCallback> syncRequester, CompletableFuture<Void> change) {
     return change.thenCompose(
         applied ->
             engine.calls.submitCall(
                 promise ->
-                    engine.store.syncWrites(
+                    syncRequester.accept(
                         failure -> {
                           if (failure == null) {
                             promise.setResult(null);
@@ -550,7 +556,9 @@ public final class BalticNode implements AutoCloseable {
 
   private CompletableFuture<Void> changeRoster(String channel, Consumer<PrivateChannel> change) {
     String name = resolveName(channel);
+    ChannelId id = resolveId(channel);
     return syncAfter(
+            callback -> engine.store.syncWrites(id, callback),
             engine.calls.runCall(
                 engine.createLogGate(name),
                 () -> change.accept(engine.privateChannels.getChannel(name))))

@@ -152,7 +152,7 @@ final class StoredPostReader {
       promise.setResult(page);
       return;
     }
-    engine.store.syncWrites(
+    engine.store.syncWritesUnlessHung(
         channels.next(),
         failure -> {
           if (failure == null) {

@@ -246,6 +246,18 @@ public final class DiskStore implements MessageStore, Closeable {
   }
 
   @Override
+  public boolean isSyncHung(ChannelId channel) {
+    return context.committer().isSyncHung(channel);
+  }
+
+  /** Syncs the device's files, and those of {@code channel} unless their sync hangs. */
+  public void syncWritesUnlessHung(ChannelId channel, SyncCallback callback) {
+    context
+        .committer()
+        .requestFilteredSync(other -> other.equals(channel) && !isSyncHung(channel), callback);
+  }
+
+  @Override
   public boolean hasUnreadableEnd(ChannelId channel) {
     DiskChannelLog log = logs.get(channel);
     return log != null && log.getOpenLog().hasUnreadableEnd();

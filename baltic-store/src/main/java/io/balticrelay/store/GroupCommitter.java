@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class GroupCommitter {
   private static final int HUNG_TICK_COUNT = 6;
+  private static final int REPORT_INTERVAL_TICK_COUNT = 30;
 
   /** Each blocks a thread. If more hang, the whole disk probably does. */
   private static final int MAX_HUNG_SYNC_COUNT = 8;
@@ -41,6 +42,7 @@ final class GroupCommitter {
   /** Has one element for each hung sync. */
   private final List<ChannelId> hungChannels = new ArrayList<>();
 
+  private final List<FileSync> hungSyncs = new ArrayList<>();
   private @Nullable Round runningRound;
 
   /** Whether a round is due without a request, since its usual requester waits for a hung sync. */
@@ -115,28 +117,47 @@ final class GroupCommitter {
     isClosed = true;
   }
 
+  boolean isSyncHung(ChannelId channel) {
+    FileSync sync = runningRound == null ? null : runningRound.currentSync;
+    // A hung sync that the round cannot leave, as of the outbox, delays every channel.
+    return hungChannels.contains(channel)
+        || (sync != null && !sync.isSettled.get() && sync.tickCount >= HUNG_TICK_COUNT);
+  }
+
   /** Called once a second. Lets the running round continue without a channel whose sync hangs. */
   void runMaintenance() {
+    for (FileSync hung : hungSyncs) {
+      if (++hung.tickCount % REPORT_INTERVAL_TICK_COUNT == 0) {
+        reportHungSync(hung);
+      }
+    }
     Round round = runningRound;
     FileSync sync = round == null ? null : round.currentSync;
-    ChannelId channel = sync == null ? null : sync.file.getChannel();
-    if (round != null
-        && sync != null
-        && channel != null
-        && ++sync.tickCount >= HUNG_TICK_COUNT
+    if (round == null || sync == null) {
+      return;
+    } else if (++sync.tickCount % REPORT_INTERVAL_TICK_COUNT == HUNG_TICK_COUNT) {
+      reportHungSync(sync);
+    }
+    ChannelId channel = sync.file.getChannel();
+    if (channel != null
+        && sync.tickCount >= HUNG_TICK_COUNT
         && hungChannels.size() < MAX_HUNG_SYNC_COUNT
         && sync.isSettled.compareAndSet(false, true)) {
       sync.isDetached = true;
       hungChannels.add(channel);
       round.skippedChannels.add(channel);
       hasUnrequestedWrites = true;
-      failureListener.accept(
-          Disk.createFailure(
-              "sync",
-              sync.file.getDirectory(),
-              new IOException("a sync has not ended within " + (HUNG_TICK_COUNT - 1) + " s")));
+      hungSyncs.add(sync);
       runInBackground(round::syncFiles);
     }
+  }
+
+  private void reportHungSync(FileSync sync) {
+    failureListener.accept(
+        Disk.createFailure(
+            "sync",
+            sync.file.getDirectory(),
+            new IOException("a sync has not ended within " + (sync.tickCount - 1) + " s")));
   }
 
   private void startRoundIfIdle() {
@@ -197,6 +218,7 @@ final class GroupCommitter {
       finishSyncs(List.of(sync), storeLoss);
     } finally {
       hungChannels.remove(sync.file.getChannel());
+      hungSyncs.remove(sync);
       hasUnrequestedWrites = true;
       startRoundIfIdle();
     }

@@ -50,6 +50,8 @@ class HungSyncTest extends SmallStoreFixture {
 
   private void runDuringHungSync() {
     List<StoreException> otherResults = new ArrayList<>();
+    List<StoreException> boundedResults = new ArrayList<>();
+    store.store.syncWritesUnlessHung(CHANNEL, boundedResults::add);
     store.store.syncWrites(OTHER, otherResults::add);
     store.advanceTime(10);
     assertThat(otherResults).containsExactly((StoreException) null);
@@ -62,5 +64,11 @@ class HungSyncTest extends SmallStoreFixture {
     assertThat(countDelivered(OTHER)).isEqualTo(2);
     assertThat(countDelivered(CHANNEL)).isZero();
     assertThat(hungResults).isEmpty();
+
+    assertThat(boundedResults).containsExactly((StoreException) null);
+    assertThat(store.store.isSyncHung(CHANNEL)).isTrue();
+    store.failures.clear();
+    store.advanceTime(30);
+    assertThat(store.failures).isNotEmpty();
   }
 }

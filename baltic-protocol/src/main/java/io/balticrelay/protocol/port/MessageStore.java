@@ -79,6 +79,11 @@ public interface MessageStore {
     syncWrites(callback);
   }
 
+  /** Returns whether a sync of {@code channel} is overdue, so that no new message is delivered. */
+  default boolean isSyncHung(ChannelId channel) {
+    return false;
+  }
+
   /**
    * Starts the search for damage that an open log had at its opening, and returns whether it is
    * still pending. Until it ends, which takes one read of the log, {@link ChannelLog#contains} may

@@ -222,6 +222,7 @@ final class SyncStateMachine {
 
   private boolean isClaimRefuted() {
     return hasEvidence()
+        || context.getStore().isSyncHung(channel.getId())
         || context.getOverlay().isDiscoveryOverdue(channel.getId())
         || hasWithheldOffers.getAsBoolean()
         || (missingFeeds.getDueCount() > 0 && !channel.isFetchEnabled())

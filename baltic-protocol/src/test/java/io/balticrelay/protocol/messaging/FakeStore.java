@@ -27,6 +27,7 @@ final class FakeStore implements MessageStore, Outbox {
   int syncCount;
   boolean isOpeningFailing;
   boolean isOpeningCheckPending;
+  boolean isSyncHung;
   Consumer<ChannelId> damageListener;
 
   private final MemberId self;
@@ -42,6 +43,11 @@ final class FakeStore implements MessageStore, Outbox {
   FakeStore(MemberId self, Scheduler scheduler) {
     this.self = self;
     this.scheduler = scheduler;
+  }
+
+  @Override
+  public boolean isSyncHung(ChannelId channel) {
+    return isSyncHung;
   }
 
   @Override
