@@ -14,4 +14,5 @@
 The recorded load, seed 88110, saw this once, with `syncState=unknown`. The count is a function of the files that cannot be opened. A copy
 elsewhere would be stale after a kill unless each delivery waited for a second sync, and the released field is a number. The status does mark
 the case: the channel is in `uncountedChannels`. `baltic status` now prints `?` for its messages, and `doctor` says that the log is not open
-(`DoctorChecksTest.reportsNoMessageCountForLogThatIsNotOpen`). The checker is unchanged, and still reports the 0.
+(`DoctorChecksTest.reportsNoMessageCountForLogThatIsNotOpen`). The field in `/v1/status` is still 0: that stays open,
+and `storage/unopened_log_reports_zero_messages` shows it. Neither remedy was built.

@@ -6,7 +6,6 @@ Models found these, and none has a directed test.
   unsaved while its author waits on its own evidence. Each also fails without the change beside which it was found.
 - `audit_promises.py run --features`, seed 301: 26 `undelivered`. A private post stayed unsigned for 3 s while later open posts were
   saved, and then its author left. The cause is probably that of `access/short_connection_splits_posts`.
-- Recorded load, seed 88110: a node that started during errors of `open` reported `messageCount=0` once, with `syncState=unknown`.
 - An offline administrator added a former member and removed it at once. That device read a post from after its first removal, once
   each on b719c77d and c5910364. Only grants for credentials are withdrawn.
 - A replaced administrator that had not learned of the appointment added a removed device, which read a post from after its removal (one run).
