@@ -232,6 +232,17 @@ final class DeviceStream {
       int hash = record.streamHash() ^ (hasSkipped ? selection.skipSalt() : 0);
       if (stored == null && name != null) {
         boolean isPruned = record.offset() <= streams.getFloorOffset(record.channel());
+        if (!isPruned && isRepairedGap(record)) {
+          // The gap's position ignores the message's dependencies, so it cannot be delivered there.
+          return useLog(
+              (log, names) -> {
+                if (log.getIndex().readRecords(offset - 1, 1).contains(record)) {
+                  log.resetOrder(
+                      "a forgotten message of channel " + record.channel() + " was repaired");
+                }
+                return new Batch(List.of(), cursor, Remainder.AVAILABLE);
+              });
+        }
         if (!isPruned && !isGap(record)) {
           // The read may have ended at a lost message that has become a gap since.
           return new Batch(messages, end, hasLostMessage ? Remainder.AVAILABLE : Remainder.DAMAGED);
@@ -282,6 +293,13 @@ final class DeviceStream {
         messages,
         end,
         records.size() < selection.records().size() ? Remainder.AVAILABLE : selection.remainder());
+  }
+
+  private boolean isRepairedGap(IndexRecord record) {
+    ChannelReader reader = streams.getReader(record.channel());
+    return record.isGap()
+        && !reader.isGap(record.offset())
+        && !reader.read(record.offset() - 1, 1, Integer.MAX_VALUE).isEmpty();
   }
 
   private boolean isGap(IndexRecord record) {

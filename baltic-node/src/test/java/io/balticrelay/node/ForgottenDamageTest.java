@@ -65,6 +65,23 @@ class ForgottenDamageTest {
   }
 
   @Test
+  void deviceStreamDeliversForgottenMessageAfterItsRepair() throws Exception {
+    storeLaterMessages();
+    damageMessage("7000002");
+    startNode(1);
+    awaitResult(node.forgetBacklog("chat"));
+    assertThat(readStream(true)).containsExactly("7000001", "gap", "7000003");
+    node.close();
+    replaceSegmentText("damaged", "7000002");
+    startNode(3);
+
+    Cursor previousCursor = cursor;
+    cursor = Cursor.START;
+    assertThat(readStream(true)).containsExactly("7000001", "7000002", "7000003");
+    assertRefused(node.subscribeAll(previousCursor).readAvailable(), Reason.OFFSET_MISMATCH);
+  }
+
+  @Test
   void reportsGapForHeldMessage() throws Exception {
     author.signMessages("jobs", 5);
     storeLaterMessages();
@@ -99,13 +116,17 @@ class ForgottenDamageTest {
   }
 
   private void damageMessage(String payload) throws IOException {
+    replaceSegmentText(payload, "damaged");
+  }
+
+  private void replaceSegmentText(String payload, String replacement) throws IOException {
     Path segment =
         deployment
             .getDataDirectory("device")
             .resolve("store/channel-" + ChannelId.fromName("chat") + "/0000000000000000.segment");
     String content = Files.readString(segment, StandardCharsets.ISO_8859_1);
     assertThat(content).contains(payload);
-    Files.writeString(segment, content.replace(payload, "damaged"), StandardCharsets.ISO_8859_1);
+    Files.writeString(segment, content.replace(payload, replacement), StandardCharsets.ISO_8859_1);
   }
 
   /** Returns once the check of the log has left {@code intactCount} available messages. */
