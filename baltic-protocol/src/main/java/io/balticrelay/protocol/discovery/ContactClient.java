@@ -58,9 +58,6 @@ public final class ContactClient implements SessionTable.Listener {
    */
   private static final int CONTACTS_PER_OPEN_DIAL = 3;
 
-  /** The links in each channel that a member wants on its LAN. */
-  private static final int LAN_LINK_COUNT = 4;
-
   /** Between the dials of one LAN contact by a member that has links. */
   private static final Backoff LAN_BACKOFF = new Backoff(DIAL_TIMEOUT_MILLIS, 600_000);
 
@@ -269,12 +266,14 @@ public final class ContactClient implements SessionTable.Listener {
     if (contacts.isEmpty()) {
       return;
     }
-    List<ChannelId> channels = getChannelsWithoutLanLinks();
+    LanLinks links = new LanLinks(self, sessions);
     contacts.removeIf(
-        contact ->
-            contact.member == null
-                ? channels.isEmpty()
-                : Collections.disjoint(contact.channels, channels));
+        contact -> {
+          List<ChannelId> channels = links.listChannelsNeedingLink(contact.addresses.get(0));
+          return contact.member == null
+              ? channels.isEmpty()
+              : Collections.disjoint(contact.channels, channels);
+        });
     contacts = selectDialable(contacts);
     int dialCount =
         dialFirst(
@@ -286,18 +285,6 @@ public final class ContactClient implements SessionTable.Listener {
           self.getTimeMillis()
               + LAN_BACKOFF.getDelayMillis(++contact.lanDialCount, self.getRandom());
     }
-  }
-
-  private List<ChannelId> getChannelsWithoutLanLinks() {
-    List<Session> links = new ArrayList<>(sessions.getAll());
-    links.removeIf(
-        link -> link.getRole() != Session.Role.LINK || !link.isAlive() || !link.isOnLan());
-    List<ChannelId> channels = new ArrayList<>(self.getDescriptor().channels());
-    channels.removeIf(
-        channel ->
-            links.stream().filter(link -> link.requireDescriptor().carriesChannel(channel)).count()
-                >= LAN_LINK_COUNT);
-    return channels;
   }
 
   /** Dials the {@code count} least recently dialed contacts beyond the LAN, and one on it. */
@@ -601,7 +588,9 @@ public final class ContactClient implements SessionTable.Listener {
       firstRelayRequestMillis = -1;
     }
     if (session.isOnLan()
-        && getChannelsWithoutLanLinks().stream().anyMatch(contact::carriesChannel)) {
+        && new LanLinks(self, sessions)
+            .listChannelsNeedingLink(Objects.requireNonNull(session.getPeerAddress())).stream()
+                .anyMatch(contact::carriesChannel)) {
       Offer.Purpose priority = hasLink() ? Offer.Purpose.LOW_PRIORITY : Offer.Purpose.HIGH_PRIORITY;
       dialer.startLink(new Route(contact, List.of()), priority, new RouteDialer.Callback() {});
     }

@@ -42,6 +42,10 @@ final class TestMember
   final MemberId id;
   final NatType natType;
   InetSocketAddress address;
+
+  /** One address on each LAN of this member. A LAN is an IPv4 prefix of 24 bits. */
+  final List<InetSocketAddress> lanAddresses = new ArrayList<>();
+
   final List<Neighbor> neighbors = new ArrayList<>();
   MembershipService membership;
   TestTransport transport;

@@ -17,11 +17,13 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
@@ -64,7 +66,28 @@ final class TestTransport implements StubTransport {
 
   @Override
   public List<InetSocketAddress> getLocalAddresses() {
-    return List.of(owner.address);
+    return owner.lanAddresses.isEmpty() ? List.of(owner.address) : List.copyOf(owner.lanAddresses);
+  }
+
+  @Override
+  public boolean isOnLink(InetAddress address) {
+    return owner.lanAddresses.stream()
+        .anyMatch(
+            own -> Arrays.equals(own.getAddress().getAddress(), 0, 3, address.getAddress(), 0, 3));
+  }
+
+  /** Returns the address of {@code peer} on a common LAN, or null. */
+  InetSocketAddress findLanAddress(TestMember peer) {
+    for (InetSocketAddress address : peer.lanAddresses) {
+      if (isOnLink(address.getAddress())) {
+        return address;
+      }
+    }
+    return null;
+  }
+
+  private InetSocketAddress getDialAddress(TestMember peer) {
+    return Objects.requireNonNullElse(findLanAddress(peer), peer.address);
   }
 
   @Override
@@ -73,13 +96,14 @@ final class TestTransport implements StubTransport {
     candidates.forEach(candidate -> network.dialedAddresses.add(candidate.address()));
     TestMember contact =
         network.members.stream()
-            .filter(member -> candidates.contains(Candidate.createDirect(member.address)))
+            .filter(member -> candidates.contains(Candidate.createDirect(getDialAddress(member))))
             .findAny()
             .orElse(null);
     network.schedule(
         2 * TestNetwork.DELAY_MILLIS,
         () -> {
-          if (contact != null && contact.natType == NatType.PUBLIC) {
+          if (contact != null
+              && (contact.natType == NatType.PUBLIC || findLanAddress(contact) != null)) {
             dialer.establish(contact.transport.new TestConnection());
           }
         });
@@ -277,6 +301,9 @@ final class TestTransport implements StubTransport {
     @Override
     public InetSocketAddress getRemoteAddress() {
       TestMember peer = remote.getTransport().owner;
+      if (findLanAddress(peer) != null) {
+        return findLanAddress(peer);
+      }
       return peer.natType == NatType.SYMMETRIC || remote.hasFreshPort
           ? new InetSocketAddress(peer.address.getAddress(), 30_000 + owner.address.getPort())
           : new InetSocketAddress(

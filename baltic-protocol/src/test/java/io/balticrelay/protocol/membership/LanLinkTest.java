@@ -1,0 +1,53 @@
+package io.balticrelay.protocol.membership;
+
+import static io.balticrelay.protocol.identity.DeviceClass.LAPTOP;
+import static io.balticrelay.protocol.identity.DeviceClass.PHONE;
+import static io.balticrelay.protocol.overlay.NatType.CONE;
+import static io.balticrelay.protocol.overlay.NatType.PUBLIC;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.net.InetSocketAddress;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class LanLinkTest {
+  private final TestNetwork network = new TestNetwork(1);
+
+  @Test
+  void sitesWithEnoughLanLinksMergeOverASecondLan() {
+    network.hasExtraRoute = (first, second) -> first.transport.findLanAddress(second) != null;
+    List<TestMember> east = addSite(1);
+    List<TestMember> west = addSite(2);
+    network.runFor(40_000);
+    assertThat(TestNetwork.countComponents(network.members)).isEqualTo(2);
+
+    connectLan(3, List.of(east.get(0), west.get(0)));
+    network.runFor(30_000);
+
+    assertThat(TestNetwork.countComponents(network.members)).isEqualTo(1);
+  }
+
+  /** Adds a public laptop, which becomes the root, and returns five phones on one LAN. */
+  private List<TestMember> addSite(int siteIndex) {
+    network.addMember(PUBLIC, LAPTOP, "crew").partition = siteIndex;
+    List<TestMember> phones = network.addMembers(5, CONE, PHONE, "crew");
+    phones.forEach(phone -> phone.partition = siteIndex);
+    connectLan(siteIndex, phones);
+    return phones;
+  }
+
+  private static void connectLan(int lanIndex, List<TestMember> members) {
+    for (int index = 0; index < members.size(); index++) {
+      members.get(index).lanAddresses.add(createAddress(lanIndex, index));
+    }
+    for (TestMember member : members) {
+      for (int index = 0; index < members.size(); index++) {
+        member.membership.addLanContact(createAddress(lanIndex, index));
+      }
+    }
+  }
+
+  private static InetSocketAddress createAddress(int lanIndex, int hostIndex) {
+    return new InetSocketAddress("192.168." + lanIndex + "." + (hostIndex + 1), 7000);
+  }
+}
