@@ -212,7 +212,7 @@ final class RelayTable {
         Packet packet = queue.remove().packet();
         sentBytes += packet.getByteCount();
         creditBytes -= packet.getByteCount();
-        scheduler.chargePacket(packet.getByteCount(), false);
+        scheduler.chargeRelayedPacket(packet.getByteCount());
         target.socket().sendPacket(packet, target.address());
       } while (sentBytes < maxBytes && getReadyLane(nowMicros) == laneIndex);
       queuedBytes -= sentBytes;

@@ -43,6 +43,9 @@ final class UdpMonitor {
   private static final int MAX_PADDING_COUNT = 350;
   private static final long CONNECT_TIMEOUT_MICROS = 5_000_000;
 
+  /** Between trials that get no response, as from a relay whose uplink is saturated. */
+  private static final long TRIAL_RETRY_MICROS = 20_000_000;
+
   /** An attempt uses UDP after this time, which leaves it two probes before its timeout of 4 s. */
   private static final long FALLBACK_MICROS = 2_200_000;
 
@@ -213,6 +216,7 @@ final class UdpMonitor {
           () -> {
             if (!started.hasBegun) {
               endTrial(started);
+              verdictEndMicros = Math.min(verdictEndMicros, nowMicros + TRIAL_RETRY_MICROS);
             }
           });
     }
@@ -222,7 +226,9 @@ final class UdpMonitor {
   void onEcho(EchoPacket packet, Route source) {
     Trial current = trial;
     if (packet.step() == EchoPacket.Step.REQUEST) {
-      if (transport.tcpPool.admitOptionalSocket(source.socket())) {
+      // Padding bypasses the scheduler, so it would always beat the requester's share of UDP.
+      if (!transport.uplink.isSaturatedRelay()
+          && transport.tcpPool.admitOptionalSocket(source.socket())) {
         int paddingCount = Math.min(MAX_PADDING_COUNT, packet.requestedCount());
         sendPackets(source, paddingCount, new EchoPacket(EchoPacket.Step.RESPONSE, 0));
       }

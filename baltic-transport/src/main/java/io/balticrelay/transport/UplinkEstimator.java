@@ -39,6 +39,13 @@ final class UplinkEstimator {
   private static final long MIN_LOAD_BYTES = 6 * Packet.BASE_BYTES;
 
   private static final long LIMIT_EXPIRY_MICROS = 1_000_000;
+
+  /**
+   * No pacer follows a relay's scheduler. Without a limit, the queues of all its links overflow the
+   * modem at once, and the capacity that is then measured is far too low.
+   */
+  private static final long RELAY_LIMIT_EXPIRY_MICROS = 4_000_000;
+
   private static final long CAPACITY_EXPIRY_MICROS = 60_000_000;
   private static final long STALLED_CAPACITY_EXPIRY_MICROS = 3_000_000;
   private static final long DRAIN_CHECK_MICROS = 1_500_000;
@@ -54,6 +61,7 @@ final class UplinkEstimator {
   private long untrackedBytes;
   private int saturatedCount;
   private long saturatedMicros;
+  private long relayedMicros = Long.MIN_VALUE;
   private long capacity;
   private long capacityExpiryMicros;
   private long rateLimit;
@@ -94,6 +102,18 @@ final class UplinkEstimator {
   /** Returns the rate that keeps the uplink's queue short, or 0 if no limit is needed. */
   long getRateLimit() {
     return rateLimit;
+  }
+
+  void recordRelayedPacket() {
+    relayedMicros = sampleStartMicros;
+  }
+
+  private boolean isRelay() {
+    return relayedMicros > sampleStartMicros - RELAY_LIMIT_EXPIRY_MICROS;
+  }
+
+  boolean isSaturatedRelay() {
+    return rateLimit > 0 && isRelay();
   }
 
   UplinkStatus getStatus() {
@@ -263,7 +283,7 @@ final class UplinkEstimator {
             ? 0
             : Math.max(capacity, getAverageRate(2));
     rateLimit =
-        rateLimit == 0 || ageMicros > LIMIT_EXPIRY_MICROS
+        rateLimit == 0 || ageMicros > (isRelay() ? RELAY_LIMIT_EXPIRY_MICROS : LIMIT_EXPIRY_MICROS)
             ? 0
             : (long) (PROBE_GAIN * (double) Math.max(rateLimit, capacity));
   }

@@ -129,6 +129,11 @@ final class UplinkScheduler {
     }
   }
 
+  void chargeRelayedPacket(int byteCount) {
+    estimator.recordRelayedPacket();
+    chargePacket(byteCount, false);
+  }
+
   /** Returns how long live frames wait for the control packets that have exceeded the limit. */
   long getLiveWaitMicros(long nowMicros) {
     return Math.max(0, busyUntilMicros - ALLOWANCE_MICROS[Chunk.LIVE_LANE] - nowMicros);
