@@ -34,7 +34,7 @@ final class Application {
   /** Identifies the running process, whose callbacks alone count, or is null. */
   private Object session;
 
-  /** The running process's store failures at the end of the last injected fault. */
+  /** The running process's store failures that an injected fault explains, or that are reported. */
   private long expectedFailureCount;
 
   /** The posts whose wait for a receipt an injected fault has ended. */
@@ -273,11 +273,21 @@ final class Application {
               checkState(channel, progress, wasDisconnected && device.isDisconnected);
             }
           }
-          if (status.storage().failureCount() > expectedFailureCount && !device.hasDiskFault) {
+          if (status.storage().failureCount() > expectedFailureCount
+              && !device.hasDiskFault
+              && !isInjectedDamage(status.storage().recentFailure())) {
             world.reportViolation("store_failure", "%s has %s", device, status.storage());
           }
+          expectedFailureCount = Math.max(expectedFailureCount, status.storage().failureCount());
           device.getProcess().schedule(POLL_INTERVAL_MILLIS, this::pollStatus);
         });
+  }
+
+  /** The damaged bytes stay in their segment after a repair, so a later process may report them. */
+  private boolean isInjectedDamage(String failure) {
+    return String.valueOf(failure).endsWith(".segment is damaged")
+        && world.channels.stream()
+            .anyMatch(channel -> device.getFollowing(channel).damagedMillis >= 0);
   }
 
   /** Only messages erase the evidence of a backlog, and a device without peers claims nothing. */

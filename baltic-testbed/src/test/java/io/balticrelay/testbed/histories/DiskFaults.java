@@ -193,6 +193,7 @@ final class DiskFaults {
           "%s has damage at byte %d of %s", device, position, getStore(device).relativize(file));
       bytes[position] = (byte) ~bytes[position];
       Files.write(file, bytes);
+      device.getFollowing(channel).damagedMillis = world.getTimeMillis();
       requiredIndexFiles.add(
           file.resolveSibling(file.getFileName().toString().replace(".segment", ".index")));
     }

@@ -13,6 +13,7 @@ import io.balticrelay.node.PostReceipt;
 import io.balticrelay.node.Subscription;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.message.Post;
+import io.balticrelay.testbed.workload.Event;
 import io.balticrelay.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -446,6 +447,32 @@ class PrivateKeyDurabilityTest {
     }
 
     assertThat(messages).hasSize(3);
+  }
+
+  /** The author cannot tell its first connection from one in which nobody has been removed. */
+  @Test
+  void shortConnectionToAReplacedAdministratorDisclosesNoPost() {
+    for (Device device : List.of(member, newcomer)) {
+      addMember(device);
+      followChannel(device);
+    }
+    saveText(creator, "first");
+    member.setDisconnected(true);
+    world.network.setPartition(new Event.Partition(0, List.of(List.of(newcomer.index))));
+    appointAdministrator(newcomer);
+    world.awaitResult(newcomer.getNode().removeChannelMember(channel, creator.id));
+    world.runFor(SETTLE_MILLIS);
+    world.awaitResult(postText(member, "secret").stored());
+    member.setDisconnected(false);
+    world.runFor(SHORT_CONNECTION_MILLIS);
+    member.setDisconnected(true);
+    world.network.setPartition(null);
+    world.runFor(SETTLE_MILLIS);
+    member.setDisconnected(false);
+    world.runFor(SETTLE_MILLIS);
+
+    assertThat(readTexts(newcomer)).containsExactly("first", "secret");
+    assertThat(readTexts(creator)).containsExactly("first");
   }
 
   private void appendFirstPost(Device target, Device author, Post post) {

@@ -303,6 +303,8 @@ final class QuietPeriod {
               && !world.mayBeRepeated(post)
               && !device.store.unsavedPosts.get(index)
               && !mayBeFetchedAgain(device, post)
+              // The copy that repairs a damaged message starts a new retention period.
+              && device.getFollowing(post.channel).damagedMillis < post.postedMillis
               && !isOnDisk(device, post)) {
             labels.add(post.label + " ");
           }
