@@ -9,3 +9,14 @@ The bug is open. A tester, a model, found it with `access/removed_member_stream_
   after 3, and never gets the saved post at 2. That silent gap is worse, so the change was undone and the test kept.
 - **Why a salt is not enough:** a `Cursor` could record the pass and fail later, but a plain offset or a message id cannot. A fix needs a
   log order in which each epoch's messages precede those of later epochs, or a stream with offsets of its own.
+
+## Other designs, by reasoning only
+
+They apply equally to a withheld key (`WithheldKeyTest`).
+
+| Design | Obstacle |
+| --- | --- |
+| Fetch the readable part of each feed first | Only a range's last message is signed, and a range can span a rotation. |
+| Renumber the messages after the unreadable one | `messageCount` and history pages have already published those offsets. A reader that starts at one would silently skip a message. |
+| Refuse an ambiguous offset after the key has arrived | The reader starts again from 0, and is refused at the same offset. |
+| Hold only that author, in the device stream, which has its own offsets | It seems possible, and was not built. It leaves the channel's stream as it is, and changes the merger's rules for cycles, forks, releases and `heldCount`. |
