@@ -117,6 +117,22 @@ The other seeds are those of earlier commits, and may pass now only because the 
 | 5170708, 7171615, 7081265, 3072758 | A cycle of retries, an unsaved post, plaintext left on disk, and one more. | Not traced to the end. |
 | 12170909 | The test hangs. | A node's device stream waits for a log to load, probably on the test's only thread. |
 
+## Disk faults and appointments
+
+Seeds from 1000000000000 add six features (`DiskFaults`); lower seeds keep their workloads. Lowering and raising `since`, and turning retention off,
+were steps already. On 250fb076, 589 of the first 600 passed, with only the first of the excuses below.
+
+| Seeds | Result |
+| --- | --- |
+| 1000000000499 | [A post opened a channel without its `since`](bug-post-opens-channel-without-options.md). |
+| 1000000000007 | A post during a read error had no dependency on another channel. |
+| 1000000000100, 1000000000363 | The same messages were stored on two branches, and pages repeated them. |
+| 1000000001010, 1000000001062, 1000000001145, on 6207c05c | A damaged message that is older than `since` was not repaired. |
+
+The model excuses three effects of damage. The `.index` of a damaged segment is never deleted, because offsets then change even days after the repair.
+A repaired message may outlast its pruning on disk, since its copy starts a new period. A later process may report the damaged bytes again.
+Read errors reach only the channels' directories.
+
 ## Where the model was wrong
 
 Every rule began as strict as the promise reads. These were relaxed after a trace showed a correct node:

@@ -6,9 +6,6 @@ Models found these, and none has a directed test.
   unsaved while its author waits on its own evidence. Each also fails without the change beside which it was found.
 - `audit_promises.py run --features`, seed 301: 26 `undelivered`. A private post stayed unsigned for 3 s while later open posts were
   saved, and then its author left. The cause is probably that of `access/short_connection_splits_posts`.
-- An offline administrator added a former member and removed it at once. That device read a post from after its first removal, once
-  each on b719c77d and c5910364. Only grants for credentials are withdrawn.
-- A replaced administrator that had not learned of the appointment added a removed device, which read a post from after its removal (one run).
 - A successor added a member and was killed, and that member stayed at `awaiting_key` (one run).
 - A reader held a message for over 35 s for a predecessor that its `since` excludes, while no holder of that channel was online.
 - `retention/paused_followers_hide_posts` passed for its tester, and a condensed copy failed once for the retention fixer.

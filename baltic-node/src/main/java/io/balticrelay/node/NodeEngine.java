@@ -284,7 +284,10 @@ final class NodeEngine {
     ChannelId channel = ChannelId.fromName(name);
     protocol.getMessaging().followChannel(channel);
     StatementSet statements = protocol.getMessaging().getStatements(channel);
-    if (attachedStatements.add(statements)) {
+    if (!attachedStatements.contains(statements)) {
+      // A post can precede applyChannel, which waits for its retry after a read error.
+      followedChannels.applyChannel(name, protocol.getMessaging());
+      attachedStatements.add(statements);
       authorNames.attachChannel(channel, statements);
       privateChannels.attachChannel(name, statements);
     }

@@ -132,6 +132,9 @@ final class DiskFaults {
     world.traceStep("%s cannot read %s for %d ms", device, pattern, durationMillis);
     long endMillis = world.getTimeMillis() + durationMillis;
     Predicate<Path> matcher = createMatcher(device, pattern);
+    if (durationMillis > MAX_TRANSIENT_ERROR_MILLIS) {
+      world.channels.forEach(channel -> device.getFollowing(channel).damagedMillis = endMillis);
+    }
     device.hasDiskFault = true;
     device.isUnreadable = path -> world.getTimeMillis() < endMillis && matcher.test(path);
     if (world.drawChance(0.5)) {

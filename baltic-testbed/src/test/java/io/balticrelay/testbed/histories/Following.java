@@ -26,7 +26,7 @@ final class Following {
   /** The message count at the last report of a backlog that the model can confirm, or -1. */
   long behindMessageCount = -1;
 
-  /** The last time at which a step has damaged a segment of the channel, or -1. */
+  /** The last time at which a step may have damaged a segment of the channel, or -1. */
   long damagedMillis = -1;
 
   boolean isFetched() {
