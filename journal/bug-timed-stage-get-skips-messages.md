@@ -4,7 +4,8 @@
 - **How it showed:** A loop of `readNext().thenApply(decode).get(timeout)` received 0 to 2 of 5 saved messages.
 - **Cause:** `decode` still ran after the timeout. Its access to the list took the batch, although its result reached nobody.
 - **Fix:** `ReadStage` records a timeout and a later retrieval. If the batch has reached only functions whose chain has timed out, and nobody has retrieved a
-  result before the next read, the cursor stays and the batch is read from the disk again. A consumer (`thenAccept`) that runs still takes its batch.
+  result before the next read, the batch is offered again. A consumer (`thenAccept`) that runs still takes its batch.
+  The first version was incomplete; see [`timed_chain_skips_messages`](bug-timed-chain-skips-messages.md).
 - **Cost:** A function with side effects sees such a batch twice. A repeat is visible from the offsets, and a loss is not.
 - **Tests:** `ReadAfterTimeoutTest.aResultThatNobodyHasRetrievedAfterATimeoutConsumesNoMessage`. `aResultThatIsRetrievedAfterATimeoutIsNotRepeated` and
   `aConsumerThatRunsAfterATimeoutTakesItsBatch` pass without the fix too; they guard against duplicates.

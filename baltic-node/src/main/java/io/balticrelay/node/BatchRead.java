@@ -1,9 +1,8 @@
 package io.balticrelay.node;
 
+import java.lang.ref.WeakReference;
 import java.util.List;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -17,11 +16,7 @@ final class BatchRead extends ApplicationFuture<List<Message>> {
   private volatile boolean isAbandoned;
   private volatile boolean isTaken;
 
-  /**
-   * The direct and indirect dependents, whose callbacks take the batch unless they are abandoned.
-   */
-  private final Queue<ReadStage<?>> stages = new ConcurrentLinkedQueue<>();
-
+  private final StageState state = new StageState();
   private final EventLoopScheduler scheduler;
   private volatile @Nullable Thread completingThread;
   private volatile @Nullable OfferedMessages offeredMessages;
@@ -43,8 +38,6 @@ final class BatchRead extends ApplicationFuture<List<Message>> {
       super.runCompletion();
       return;
     }
-    // A stage that is complete before this read never gets its batch.
-    stages.stream().filter(ReadStage::isDone).forEach(ReadStage::markEnded);
     completingThread = Thread.currentThread();
     super.runCompletion();
     completingThread = null;
@@ -61,6 +54,11 @@ final class BatchRead extends ApplicationFuture<List<Message>> {
    * Returns null if the application has taken it, or calls from a callback of such a future.
    */
   @Nullable OfferedMessages repeatOffer() {
+    StageState function = StageState.getRunningFunction();
+    if (function != null) {
+      // A function that reads again has processed its input.
+      function.isRetrieved = true;
+    }
     OfferedMessages messages = offeredMessages;
     return messages == null || isBatchTaken() || Thread.currentThread().equals(completingThread)
         ? null
@@ -69,20 +67,7 @@ final class BatchRead extends ApplicationFuture<List<Message>> {
 
   private boolean isBatchTaken() {
     OfferedMessages messages = offeredMessages;
-    return isTaken
-        || (messages != null && messages.isAccessed())
-        || stages.stream().anyMatch(stage -> !stage.isAbandoned());
-  }
-
-  /**
-   * Returns whether the batch has reached only functions whose results nobody has waited for. Their
-   * access to the list takes nothing.
-   */
-  boolean isBatchDiscarded() {
-    return !isTaken
-        && !Thread.currentThread().equals(completingThread)
-        && stages.stream().allMatch(ReadStage::isDiscarding)
-        && stages.stream().anyMatch(ReadStage::hasRunFunction);
+    return isTaken || (messages != null && messages.isAccessed()) || state.hasDeliveringChild();
   }
 
   /** Returns whether a wait has timed out, and no thread, callback or future is waiting now. */
@@ -133,13 +118,12 @@ final class BatchRead extends ApplicationFuture<List<Message>> {
   /** A callback takes the batch. */
   @Override
   public <U> CompletableFuture<U> newIncompleteFuture() {
-    ReadStage<U> stage = new ReadStage<>(scheduler, this);
-    addStage(stage);
-    return stage;
+    return new ReadStage<>(scheduler, new WeakReference<>(this), state);
   }
 
-  void addStage(ReadStage<?> stage) {
-    stages.add(stage);
+  @Override
+  StageState getStageState() {
+    return state;
   }
 
   private List<Message> takeBatch(List<Message> messages) {

@@ -2,9 +2,10 @@ package io.balticrelay.node;
 
 import java.util.AbstractList;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.RandomAccess;
-import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,33 +15,67 @@ import org.jspecify.annotations.Nullable;
 final class OfferedMessages extends AbstractList<Message> implements RandomAccess {
   private final List<Message> messages;
 
-  /** The list of this batch that was accessed first. */
-  private final AtomicReference<@Nullable OfferedMessages> owner;
+  private final Accesses accesses;
 
-  OfferedMessages(List<Message> messages) {
-    this(messages, new AtomicReference<>());
+  /** The accesses to all lists of one batch. Guarded by itself. */
+  private static final class Accesses {
+    /** The list that each function of a stage has accessed. */
+    final Map<StageState, OfferedMessages> listsByFunction = new LinkedHashMap<>();
+
+    /** The list that was accessed first outside such a function. */
+    @Nullable OfferedMessages owner;
+
+    /** A function's access counts only while its result can reach the application. */
+    synchronized @Nullable OfferedMessages findOwner() {
+      for (Map.Entry<StageState, OfferedMessages> access : listsByFunction.entrySet()) {
+        if (owner == null && access.getKey().isDelivering()) {
+          return access.getValue();
+        }
+      }
+      return owner;
+    }
+
+    /** Returns whether {@code list} has the messages for the calling thread. */
+    @SuppressWarnings("ReferenceEquality")
+    synchronized boolean recordAccess(OfferedMessages list) {
+      StageState function = StageState.getRunningFunction();
+      if (owner == list || (function != null && listsByFunction.get(function) == list)) {
+        return true;
+      }
+      OfferedMessages current = findOwner();
+      if (current != null && current != list) {
+        return false;
+      }
+      if (function == null) {
+        owner = list;
+      } else {
+        listsByFunction.put(function, list);
+      }
+      return true;
+    }
   }
 
-  private OfferedMessages(
-      List<Message> messages, AtomicReference<@Nullable OfferedMessages> owner) {
+  OfferedMessages(List<Message> messages) {
+    this(messages, new Accesses());
+  }
+
+  private OfferedMessages(List<Message> messages, Accesses accesses) {
     this.messages = messages;
-    this.owner = owner;
+    this.accesses = accesses;
   }
 
   /** Returns whether the application has accessed any list of this batch. */
   boolean isAccessed() {
-    return owner.get() != null;
+    return accesses.findOwner() != null;
   }
 
   /** Returns another list that offers this batch. */
   OfferedMessages repeatOffer() {
-    return new OfferedMessages(messages, owner);
+    return new OfferedMessages(messages, accesses);
   }
 
-  @SuppressWarnings("ReferenceEquality")
   private List<Message> accessMessages() {
-    owner.compareAndSet(null, this);
-    return owner.get() == this ? messages : new ArrayList<>();
+    return accesses.recordAccess(this) ? messages : new ArrayList<>();
   }
 
   @Override

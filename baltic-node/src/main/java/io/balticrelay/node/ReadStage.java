@@ -5,6 +5,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
 
 /**
  * A direct or indirect dependent of a {@link BatchRead}. It records a timeout or cancellation,
@@ -13,91 +14,54 @@ import java.util.concurrent.TimeoutException;
 final class ReadStage<T> extends GuardedFuture<T> {
   private final EventLoopScheduler scheduler;
   private final WeakReference<BatchRead> read;
-  private final Chain chain;
+  private volatile StageState state;
 
-  /** Whether this stage has completed without the batch, so that its callback never gets it. */
-  private volatile boolean isEnded;
-
-  /** The state that a direct dependent of the read shares with all stages that depend on it. */
-  private static final class Chain {
-    volatile boolean hasEndedStage;
-
-    /** Whether a {@code get} has timed out, and no result has been retrieved since. */
-    volatile boolean isTimedOut;
-  }
-
-  ReadStage(EventLoopScheduler scheduler, BatchRead read) {
-    this(scheduler, new WeakReference<>(read), new Chain());
-  }
-
-  private ReadStage(EventLoopScheduler scheduler, WeakReference<BatchRead> read, Chain chain) {
+  ReadStage(EventLoopScheduler scheduler, WeakReference<BatchRead> read, StageState parent) {
     super(scheduler, read);
     this.scheduler = scheduler;
     this.read = read;
-    this.chain = chain;
+    state = parent.addChild(StageState.Kind.OTHER, /* isEither= */ false);
   }
 
-  void markEnded() {
-    isEnded = true;
-    chain.hasEndedStage = true;
-  }
-
-  /** Returns whether the application may have stopped waiting for this stage's chain. */
-  boolean isAbandoned() {
-    return chain.hasEndedStage || chain.isTimedOut;
-  }
-
-  /** Returns whether this stage passes the batch to nothing but an abandoned result. */
-  boolean isDiscarding() {
-    return isAbandoned() && (isEnded || getStageKind() == StageKind.FUNCTION);
-  }
-
-  /** Returns whether this stage's function gets the batch. */
-  boolean hasRunFunction() {
-    return !isEnded && getStageKind() == StageKind.FUNCTION;
-  }
-
-  /** Marks the chain for good if this stage's callback may get another future's result. */
   @Override
-  void setStageKind(StageKind kind) {
-    super.setStageKind(kind);
-    if (kind == StageKind.EITHER) {
-      chain.hasEndedStage = true;
-    }
+  StageState getStageState() {
+    return state;
+  }
+
+  void replaceState(StageState newState) {
+    state.removeFromParent();
+    state = newState;
   }
 
   @Override
   public <U> CompletableFuture<U> newIncompleteFuture() {
-    ReadStage<U> stage = new ReadStage<>(scheduler, read, chain);
-    BatchRead source = read.get();
-    if (source != null) {
-      source.addStage(stage);
-    }
-    return stage;
+    return new ReadStage<>(scheduler, read, state);
   }
 
-  private void endIfIncomplete() {
-    if (!isDone()) {
-      markEnded();
+  /** Sets the flag first, because {@code completion} runs callbacks that may read again. */
+  private boolean endStage(BooleanSupplier completion) {
+    if (isDone() || state.isEnded) {
+      return completion.getAsBoolean();
     }
+    state.isEnded = true;
+    boolean isCompleted = completion.getAsBoolean();
+    state.isEnded = isCompleted;
+    return isCompleted;
   }
 
   @Override
   public boolean complete(T value) {
-    endIfIncomplete();
-    return super.complete(value);
+    return endStage(() -> super.complete(value));
   }
 
   @Override
   public boolean completeExceptionally(Throwable failure) {
-    endIfIncomplete();
-    return super.completeExceptionally(failure);
+    return endStage(() -> super.completeExceptionally(failure));
   }
 
   @Override
   public boolean cancel(boolean mayInterruptIfRunning) {
-    endIfIncomplete();
-    return super.cancel(mayInterruptIfRunning);
+    return endStage(() -> super.cancel(mayInterruptIfRunning));
   }
 
   @Override
@@ -105,7 +69,7 @@ final class ReadStage<T> extends GuardedFuture<T> {
     try {
       return retrieveResult(super.get());
     } catch (InterruptedException e) {
-      chain.isTimedOut = true;
+      state.isTimedOut = true;
       throw e;
     }
   }
@@ -116,7 +80,7 @@ final class ReadStage<T> extends GuardedFuture<T> {
     try {
       return retrieveResult(super.get(timeout, unit));
     } catch (InterruptedException | TimeoutException e) {
-      chain.isTimedOut = true;
+      state.isTimedOut = true;
       throw e;
     }
   }
@@ -128,11 +92,15 @@ final class ReadStage<T> extends GuardedFuture<T> {
 
   @Override
   public T getNow(T valueIfAbsent) {
-    return isDone() ? join() : valueIfAbsent;
+    if (isDone()) {
+      return join();
+    }
+    state.isTimedOut = true;
+    return valueIfAbsent;
   }
 
   private T retrieveResult(T result) {
-    chain.isTimedOut = false;
+    state.isRetrieved = true;
     return result;
   }
 }

@@ -145,9 +145,6 @@ public final class Subscription implements AutoCloseable {
       boolean isDone = request.isDone();
       MessageSource.Batch batch = offeredBatch;
       boolean hasBatch = isDone && batch != null && request.hasOfferedResult();
-      OfferedMessages repeatedOffer = hasBatch ? request.repeatOffer() : null;
-      // A discarded batch is read from the disk again.
-      hasBatch &= repeatedOffer != null || !request.isBatchDiscarded();
       if (!isDone && !isRequestDecided && acceptsEmptyBatch && !this.acceptsEmptyBatch) {
         if (!request.isUnobserved()) {
           return CompletableFuture.completedFuture(new ArrayList<>());
@@ -159,8 +156,9 @@ public final class Subscription implements AutoCloseable {
         return request;
       }
       if (hasBatch && batch != null) {
-        if (repeatedOffer != null) {
-          return repeatBatch(repeatedOffer);
+        OfferedMessages offer = request.repeatOffer();
+        if (offer != null) {
+          return repeatBatch(offer);
         }
         cursor = batch.end();
       }

@@ -1,128 +1,208 @@
 package io.balticrelay.node;
 
+import io.balticrelay.node.StageState.Kind;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
-/**
- * A future whose dependent stages know the kind of their callbacks, which {@link ReadStage} needs.
- */
+/** A future that, if it has a {@link StageState}, gives one to each stage and its callback. */
 class TaggedFuture<T> extends CompletableFuture<T> {
-  enum StageKind {
-    /** The callback maps the result to another. */
-    FUNCTION,
-    /** The callback gets the result of whichever of two futures completes first. */
-    EITHER,
-    OTHER
+  /** Returns null unless this future is a read or depends on one. */
+  @Nullable StageState getStageState() {
+    return null;
   }
 
-  private volatile StageKind stageKind = StageKind.OTHER;
-
-  StageKind getStageKind() {
-    return stageKind;
+  private <U> CompletableFuture<U> addStage(Kind kind, StageFactory<U> factory) {
+    return createStage(kind, /* isEither= */ false, factory);
   }
 
-  void setStageKind(StageKind kind) {
-    stageKind = kind;
+  private <U> CompletableFuture<U> addEitherStage(Kind kind, StageFactory<U> factory) {
+    return createStage(kind, /* isEither= */ true, factory);
   }
 
-  private static <U> CompletableFuture<U> tagStage(CompletableFuture<U> stage, StageKind kind) {
-    if (stage instanceof TaggedFuture<U> tagged) {
-      tagged.setStageKind(kind);
+  /** The state precedes its stage, because the callback may run before the stage is returned. */
+  private <U> CompletableFuture<U> createStage(
+      Kind kind, boolean isEither, StageFactory<U> factory) {
+    StageState parent = getStageState();
+    StageState state = parent == null ? null : parent.addChild(kind, isEither);
+    CompletableFuture<U> stage = factory.createStage(state);
+    if (state != null && stage instanceof ReadStage<U> readStage) {
+      readStage.replaceState(state);
     }
     return stage;
   }
 
+  @SuppressWarnings("ReferenceEquality")
+  private boolean isOwnResult(T value) {
+    return isDone() && !isCompletedExceptionally() && super.getNow(value) == value;
+  }
+
+  private <U> Function<? super T, U> wrapFunction(
+      @Nullable StageState state, Function<? super T, U> function) {
+    Objects.requireNonNull(function);
+    return state == null
+        ? function
+        : (T value) -> state.runCallback(isOwnResult(value), () -> function.apply(value));
+  }
+
+  private <U> BiFunction<? super T, Throwable, U> wrapHandler(
+      @Nullable StageState state, BiFunction<? super T, Throwable, U> function) {
+    Objects.requireNonNull(function);
+    return state == null
+        ? function
+        : (T value, Throwable failure) ->
+            state.runCallback(true, () -> function.apply(value, failure));
+  }
+
+  private Consumer<? super T> wrapConsumer(@Nullable StageState state, Consumer<? super T> action) {
+    Objects.requireNonNull(action);
+    return state == null
+        ? action
+        : (T value) ->
+            state.runCallback(
+                isOwnResult(value),
+                () -> {
+                  action.accept(value);
+                  return value;
+                });
+  }
+
   @Override
   public <U> CompletableFuture<U> thenApply(Function<? super T, ? extends U> function) {
-    return tagStage(super.thenApply(function), StageKind.FUNCTION);
+    return addStage(Kind.FUNCTION, state -> super.thenApply(wrapFunction(state, function)));
   }
 
   @Override
   public <U> CompletableFuture<U> thenApplyAsync(Function<? super T, ? extends U> function) {
-    return tagStage(super.thenApplyAsync(function), StageKind.FUNCTION);
+    return addStage(Kind.FUNCTION, state -> super.thenApplyAsync(wrapFunction(state, function)));
   }
 
   @Override
   public <U> CompletableFuture<U> thenApplyAsync(
       Function<? super T, ? extends U> function, Executor executor) {
-    return tagStage(super.thenApplyAsync(function, executor), StageKind.FUNCTION);
+    return addStage(
+        Kind.FUNCTION, state -> super.thenApplyAsync(wrapFunction(state, function), executor));
+  }
+
+  @Override
+  public <U> CompletableFuture<U> thenCompose(
+      Function<? super T, ? extends CompletionStage<U>> function) {
+    return addStage(Kind.FUNCTION, state -> super.thenCompose(wrapFunction(state, function)));
+  }
+
+  @Override
+  public <U> CompletableFuture<U> thenComposeAsync(
+      Function<? super T, ? extends CompletionStage<U>> function) {
+    return addStage(Kind.FUNCTION, state -> super.thenComposeAsync(wrapFunction(state, function)));
+  }
+
+  @Override
+  public <U> CompletableFuture<U> thenComposeAsync(
+      Function<? super T, ? extends CompletionStage<U>> function, Executor executor) {
+    return addStage(
+        Kind.FUNCTION, state -> super.thenComposeAsync(wrapFunction(state, function), executor));
   }
 
   @Override
   public <U> CompletableFuture<U> handle(BiFunction<? super T, Throwable, ? extends U> function) {
-    return tagStage(super.handle(function), StageKind.FUNCTION);
+    return addStage(Kind.FUNCTION, state -> super.handle(wrapHandler(state, function)));
   }
 
   @Override
   public <U> CompletableFuture<U> handleAsync(
       BiFunction<? super T, Throwable, ? extends U> function) {
-    return tagStage(super.handleAsync(function), StageKind.FUNCTION);
+    return addStage(Kind.FUNCTION, state -> super.handleAsync(wrapHandler(state, function)));
   }
 
   @Override
   public <U> CompletableFuture<U> handleAsync(
       BiFunction<? super T, Throwable, ? extends U> function, Executor executor) {
-    return tagStage(super.handleAsync(function, executor), StageKind.FUNCTION);
+    return addStage(
+        Kind.FUNCTION, state -> super.handleAsync(wrapHandler(state, function), executor));
   }
 
   @Override
-  public CompletableFuture<T> exceptionally(Function<Throwable, ? extends T> function) {
-    return tagStage(super.exceptionally(function), StageKind.FUNCTION);
+  public CompletableFuture<Void> thenAccept(Consumer<? super T> action) {
+    return addStage(Kind.CONSUMER, state -> super.thenAccept(wrapConsumer(state, action)));
+  }
+
+  @Override
+  public CompletableFuture<Void> thenAcceptAsync(Consumer<? super T> action) {
+    return addStage(Kind.CONSUMER, state -> super.thenAcceptAsync(wrapConsumer(state, action)));
+  }
+
+  @Override
+  public CompletableFuture<Void> thenAcceptAsync(Consumer<? super T> action, Executor executor) {
+    return addStage(
+        Kind.CONSUMER, state -> super.thenAcceptAsync(wrapConsumer(state, action), executor));
   }
 
   @Override
   public <U> CompletableFuture<U> applyToEither(
       CompletionStage<? extends T> other, Function<? super T, U> function) {
-    return tagStage(super.applyToEither(other, function), StageKind.EITHER);
+    return addEitherStage(
+        Kind.FUNCTION, state -> super.applyToEither(other, wrapFunction(state, function)));
   }
 
   @Override
   public <U> CompletableFuture<U> applyToEitherAsync(
       CompletionStage<? extends T> other, Function<? super T, U> function) {
-    return tagStage(super.applyToEitherAsync(other, function), StageKind.EITHER);
+    return addEitherStage(
+        Kind.FUNCTION, state -> super.applyToEitherAsync(other, wrapFunction(state, function)));
   }
 
   @Override
   public <U> CompletableFuture<U> applyToEitherAsync(
       CompletionStage<? extends T> other, Function<? super T, U> function, Executor executor) {
-    return tagStage(super.applyToEitherAsync(other, function, executor), StageKind.EITHER);
+    return addEitherStage(
+        Kind.FUNCTION,
+        state -> super.applyToEitherAsync(other, wrapFunction(state, function), executor));
   }
 
   @Override
   public CompletableFuture<Void> acceptEither(
       CompletionStage<? extends T> other, Consumer<? super T> action) {
-    return tagStage(super.acceptEither(other, action), StageKind.EITHER);
+    return addEitherStage(
+        Kind.CONSUMER, state -> super.acceptEither(other, wrapConsumer(state, action)));
   }
 
   @Override
   public CompletableFuture<Void> acceptEitherAsync(
       CompletionStage<? extends T> other, Consumer<? super T> action) {
-    return tagStage(super.acceptEitherAsync(other, action), StageKind.EITHER);
+    return addEitherStage(
+        Kind.CONSUMER, state -> super.acceptEitherAsync(other, wrapConsumer(state, action)));
   }
 
   @Override
   public CompletableFuture<Void> acceptEitherAsync(
       CompletionStage<? extends T> other, Consumer<? super T> action, Executor executor) {
-    return tagStage(super.acceptEitherAsync(other, action, executor), StageKind.EITHER);
+    return addEitherStage(
+        Kind.CONSUMER,
+        state -> super.acceptEitherAsync(other, wrapConsumer(state, action), executor));
   }
 
   @Override
   public CompletableFuture<Void> runAfterEither(CompletionStage<?> other, Runnable action) {
-    return tagStage(super.runAfterEither(other, action), StageKind.EITHER);
+    return addEitherStage(Kind.OTHER, state -> super.runAfterEither(other, action));
   }
 
   @Override
   public CompletableFuture<Void> runAfterEitherAsync(CompletionStage<?> other, Runnable action) {
-    return tagStage(super.runAfterEitherAsync(other, action), StageKind.EITHER);
+    return addEitherStage(Kind.OTHER, state -> super.runAfterEitherAsync(other, action));
   }
 
   @Override
   public CompletableFuture<Void> runAfterEitherAsync(
       CompletionStage<?> other, Runnable action, Executor executor) {
-    return tagStage(super.runAfterEitherAsync(other, action, executor), StageKind.EITHER);
+    return addEitherStage(Kind.OTHER, state -> super.runAfterEitherAsync(other, action, executor));
+  }
+
+  private interface StageFactory<U> {
+    CompletableFuture<U> createStage(@Nullable StageState state);
   }
 }

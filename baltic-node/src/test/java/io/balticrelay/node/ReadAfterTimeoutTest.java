@@ -156,12 +156,22 @@ class ReadAfterTimeoutTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"apply", "async", "handle", "twice", "deadline"})
+  @ValueSource(
+      strings = {"apply", "async", "handle", "twice", "deadline", "compose", "either", "log"})
   void aResultThatNobodyHasRetrievedAfterATimeoutConsumesNoMessage(String chain) {
     CompletableFuture<List<String>> texts =
         switch (chain) {
           case "async" -> firstRead.thenApplyAsync(TestDeployment::decodePayloads);
           case "handle" -> firstRead.handle((messages, failure) -> decodePayloads(messages));
+          case "compose" ->
+              firstRead.thenCompose(
+                  messages -> CompletableFuture.completedFuture(decodePayloads(messages)));
+          case "either" ->
+              firstRead.applyToEither(new CompletableFuture<>(), TestDeployment::decodePayloads);
+          case "log" ->
+              firstRead
+                  .thenApply(TestDeployment::decodePayloads)
+                  .whenComplete((result, failure) -> {});
           default -> firstRead.thenApply(TestDeployment::decodePayloads);
         };
     switch (chain) {
@@ -174,7 +184,95 @@ class ReadAfterTimeoutTest {
     waitUntil(texts::isDone);
     saveText("second");
 
-    assertThat(readTexts()).first().isEqualTo("first");
+    assertThat(readTexts()).containsExactly("first");
+    assertThat(readTexts()).containsExactly("second");
+  }
+
+  @Test
+  void aBatchThatAnyOfTakesAfterATimedOutFunctionIsNotRepeated() {
+    CompletableFuture<List<String>> texts = firstRead.thenApply(TestDeployment::decodePayloads);
+    assertTimesOut(texts);
+    CompletableFuture<List<Message>> relay = relayRead(subscription.readNext());
+    saveText("first");
+    waitUntil(texts::isDone);
+    assertThat(decodePayloads(awaitResult(relay))).containsExactly("first");
+    saveText("second");
+
+    assertThat(readTexts()).containsExactly("second");
+  }
+
+  @Test
+  void aTimedOutFunctionThatRunsAfterTheNextReadConsumesNoMessage() {
+    CompletableFuture<Runnable> task = new CompletableFuture<>();
+    assertTimesOut(firstRead.thenApplyAsync(TestDeployment::decodePayloads, task::complete));
+    saveText("first");
+    Runnable function = awaitResult(task);
+    List<Message> batch = awaitResult(subscription.readNext());
+
+    function.run();
+
+    assertThat(decodePayloads(batch)).containsExactly("first");
+  }
+
+  @Test
+  void aConsumerOfADefaultValueConsumesNoMessage() {
+    List<CompletableFuture<Integer>> stages = new ArrayList<>();
+    stages.add(
+        firstRead.thenApply(
+            messages -> {
+              stages.get(0).complete(0);
+              return messages.size();
+            }));
+    CompletableFuture<Void> consumer = stages.get(0).thenAccept(size -> assertThat(size).isZero());
+    saveText("first");
+    awaitResult(consumer);
+    saveText("second");
+
+    assertThat(readTexts()).containsExactly("first");
+  }
+
+  @Test
+  void aConsumerThatTimesOutWhileItRunsTakesItsBatch() {
+    List<CompletableFuture<Void>> stages = new ArrayList<>();
+    stages.add(
+        firstRead
+            .thenApply(TestDeployment::decodePayloads)
+            .thenAccept(texts -> stages.get(0).completeExceptionally(new TimeoutException())));
+    saveText("first");
+    waitUntil(stages.get(0)::isDone);
+    saveText("second");
+
+    assertThat(readTexts()).containsExactly("second");
+  }
+
+  @Test
+  void aTimedOutFunctionThatReadsAgainTakesItsBatch() {
+    CompletableFuture<Boolean> nextRead =
+        firstRead.thenApplyAsync(messages -> subscription.readNext().isDone());
+    assertTimesOut(nextRead);
+    saveText("first");
+    waitUntil(nextRead::isDone);
+    saveText("second");
+
+    assertThat(readTexts()).containsExactly("second");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFunctionOfTwoReadsTakesTheOthersBatchUnlessItHasTimedOut(boolean hasTimedOut) {
+    awaitResult(node.followChannel("idle"));
+    CompletableFuture<List<String>> texts =
+        node.subscribe("idle", Cursor.START)
+            .readNext()
+            .applyToEither(firstRead, TestDeployment::decodePayloads);
+    if (hasTimedOut) {
+      assertTimesOut(texts);
+    }
+    saveText("first");
+    waitUntil(texts::isDone);
+    saveText("second");
+
+    assertThat(readTexts()).containsExactly(hasTimedOut ? "first" : "second");
   }
 
   @Test

@@ -22,9 +22,8 @@ import java.io.InputStreamReader;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
-import java.util.stream.Collectors;
-import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -38,7 +37,6 @@ import java.util.concurrent.TimeUnit;
  */
 public final class Chat {
   private static final int PAGE_SIZE = 50;
-  private static final int MAX_DEFERRAL_SECONDS = 5;
   private static final HistoryQuery PAGE = HistoryQuery.NEWEST.withLimit(PAGE_SIZE);
 
   private final BalticNode node;
@@ -53,8 +51,8 @@ public final class Chat {
   /** Up to this offset, only pages print the messages from before {@link #startMillis}. */
   private long historyEndOffset;
 
-  /** The new messages that wait for the first page. Guarded by this. */
-  private final List<Message> deferredMessages = new ArrayList<>();
+  /** The authors of the new messages that precede the first page. Guarded by this. */
+  private final Set<MemberId> activeAuthors = new HashSet<>();
 
   /** Guarded by this. */
   private long maxPrintedOffset;
@@ -129,19 +127,11 @@ public final class Chat {
             CompletableFuture.delayedExecutor(200, TimeUnit.MILLISECONDS));
   }
 
+  /** Leaves the new messages to the stream, which may be yet to print their predecessors. */
   private synchronized void printFirstPage() {
-    if (historyEndOffset != Long.MAX_VALUE) {
-      return;
-    }
     historyEndOffset = node.getStatus().join().channels().get(channel).messageCount();
     nextPage = PAGE;
-    List<Message> page = readNextPage();
-    // The new messages that the page lacks are older than its own.
-    Set<MessageId> pageIds = page.stream().map(Message::id).collect(Collectors.toSet());
-    deferredMessages.removeIf(message -> pageIds.contains(message.id()));
-    deferredMessages.forEach(this::printMessage);
-    deferredMessages.clear();
-    page.forEach(this::printMessage);
+    readNextPage().stream().filter(this::isHistory).forEach(this::printMessage);
   }
 
   private void handleLine(String line) {
@@ -202,21 +192,25 @@ public final class Chat {
             });
   }
 
-  private synchronized void printIfNew(Message message) {
+  private synchronized boolean isHistory(Message message) {
     Long timestampMillis = message.timestampMillis();
-    if (message.offset() <= historyEndOffset
-        && (timestampMillis == null || timestampMillis < startMillis)) {
+    return message.offset() <= historyEndOffset
+        && (timestampMillis == null || timestampMillis < startMillis);
+  }
+
+  private synchronized void printIfNew(Message message) {
+    if (isHistory(message)) {
       return;
     }
-    if (historyEndOffset != Long.MAX_VALUE) {
-      printMessage(message);
-      return;
+    MemberId author = message.id().author();
+    if (historyEndOffset == Long.MAX_VALUE && activeAuthors.add(author)) {
+      // The author's earlier messages have all arrived, so the first page will add none of them.
+      nextPage = PAGE;
+      readNextPage().stream()
+          .filter(earlier -> earlier.id().author().equals(author) && isHistory(earlier))
+          .forEach(this::printMessage);
     }
-    if (deferredMessages.isEmpty()) {
-      // A device that cannot catch up still shows the conversation.
-      CompletableFuture.delayedExecutor(MAX_DEFERRAL_SECONDS, TimeUnit.SECONDS).execute(this::printFirstPage);
-    }
-    deferredMessages.add(message);
+    printMessage(message);
   }
 
   private void resumeReading(Throwable failure) {
