@@ -4,6 +4,7 @@ import io.balticrelay.node.ChannelMembers;
 import io.balticrelay.node.ChannelProgress;
 import io.balticrelay.node.HistoryQuery;
 import io.balticrelay.node.NodeStatus;
+import io.balticrelay.protocol.channel.SyncState;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -282,10 +283,35 @@ final class QuietPeriod {
           && !hasKeyRecipient(device, post.channel)
           && lacksAllPublicKeys(device, post.channel)) {
         world.keyRecipientExcuseCount++;
-      } else {
+        continue;
+      }
+      if (device.store.unsavedPosts.get(index) && isAwaitingUnreachablePost(device, post.channel)) {
+        world.traceStep("%s forgets the backlog of %s", device, post.channel);
+        world.awaitResult(device.getNode().forgetBacklog(post.channel.name));
+        world.runFor(STEP_MILLIS);
+      }
+      if (device.store.unsavedPosts.get(index)) {
         world.reportViolation("unsaved", "%s is still not saved", post);
       }
     }
+  }
+
+  /**
+   * Returns whether {@code author} is behind, and has lost a saved own post of which no holder is
+   * online. Promise 2 lets only an operator end that wait.
+   */
+  private boolean isAwaitingUnreachablePost(Device author, ModelChannel channel) {
+    BitSet heldPosts = new BitSet();
+    onlineDevices.forEach(device -> heldPosts.or(device.store.heldPosts));
+    ChannelProgress progress = readStatus(author).channels().get(channel.name);
+    return progress != null
+        && progress.syncState() == SyncState.BEHIND
+        && channel.posts.stream()
+            .anyMatch(
+                post ->
+                    post.author == author
+                        && post.savedMillis <= author.storeReplacedMillis
+                        && !heldPosts.get(post.index));
   }
 
   /**
