@@ -276,6 +276,11 @@ final class FeedWriter {
             timestampMillis));
   }
 
+  /** Returns whether a read error has left the last {@link #getFrontier} incomplete. */
+  boolean isFrontierIncomplete() {
+    return draftIndex.findLastUnlogged() == null && ownFeed.hasUnreadHead();
+  }
+
   /** Returns the clock of a post made now, or 0 if only a comparison with peers can tell it. */
   long getDraftClock(long timestampMillis) {
     return channel.isCaughtUp() && context.getNetworkClock().isSettled()
@@ -540,6 +545,7 @@ final class FeedWriter {
   /** Takes a range of the own feed that a peer has supplied, after a restore or damage. */
   void onOwnRangeFetched(VerifiedRange range) {
     guard.onOwnMessagesFetched();
+    ownFeed.addFetchedRange(range);
     for (Post post : range.range().posts()) {
       // A draft that retries this post needs no further position.
       long draftId =
@@ -584,6 +590,7 @@ final class FeedWriter {
   /** Called once a second. */
   void runMaintenance() {
     watermark.flush();
+    context.tryStoreOperation(ownFeed::recordUnmergedHeads);
     // A recovered draft may be a head, which its own batch is about to save.
     if (recoveredCount == 0) {
       saves.saveUnsavedEnds();

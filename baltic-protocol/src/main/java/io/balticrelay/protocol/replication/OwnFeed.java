@@ -19,6 +19,7 @@ import io.balticrelay.protocol.port.Counter;
 import io.balticrelay.protocol.port.StoreException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,7 @@ final class OwnFeed {
   private final Channel channel;
   private final ChannelLog log;
   private final MemberId self;
+  private final UnmergedBranches unmergedBranches;
 
   /** What later posts need to know of each head, so that its message is read at most once. */
   private final Map<FeedPosition, Head> heads = new HashMap<>();
@@ -58,6 +60,30 @@ final class OwnFeed {
     this.channel = channel;
     this.log = channel.getLog();
     this.self = channel.getContext().getSelf();
+    this.unmergedBranches = new UnmergedBranches(channel);
+  }
+
+  /** Takes an appended {@code range} from a peer, so that no later post has to read its end. */
+  void addFetchedRange(VerifiedRange range) {
+    List<FeedPosition> positions = log.getHeads(self);
+    heads.keySet().retainAll(positions);
+    if (positions.contains(range.getEnd())) {
+      Post last = range.range().posts().get(range.hashes().size() - 1);
+      heads.putIfAbsent(range.getEnd(), new Head(channel.getId(), range.getEnd().sequence(), last));
+    }
+  }
+
+  /** Returns whether the last {@link #getFrontier} has omitted a head that it could not read. */
+  boolean hasUnreadHead() {
+    return !heads.keySet().containsAll(log.getHeads(self));
+  }
+
+  /** Stores the heads of a fork that no post has merged. */
+  void recordUnmergedHeads() {
+    if (log.getHeads(self).size() > 1 || !unmergedBranches.isEmpty()) {
+      unmergedBranches.updateHeads(findUnmergedHeads(null));
+    }
+    unmergedBranches.flush();
   }
 
   /** Returns the length of the longest branch, pruned messages included. */
@@ -124,6 +150,7 @@ final class OwnFeed {
     }
     List<Post> posts = new ArrayList<>();
     try {
+      addPrunedBranches(head, branches);
       for (Post draft : drafts) {
         MessageHeader header =
             completeHeader(draft, clock, newest, posts.isEmpty() ? branches : List.of());
@@ -139,6 +166,9 @@ final class OwnFeed {
       return null;
     }
     heads.values().forEach(merged -> merged.isMerged |= posts.get(0).header() != null);
+    if (posts.get(0).header() != null) {
+      unmergedBranches.clearHeads();
+    }
     lastAppended = range.getEnd();
     lastHeader = posts.get(posts.size() - 1).header();
     heads.put(
@@ -218,10 +248,23 @@ final class OwnFeed {
     return highest;
   }
 
+  private void addPrunedBranches(@Nullable FeedPosition head, List<Dependency> branches) {
+    FeedFloor floor = unmergedBranches.isEmpty() ? null : channel.findHighestFloor(self);
+    if (floor != null) {
+      unmergedBranches.getPrunedHeads(head != null ? head : floor.getPosition()).stream()
+          .limit(Math.max(0, ChannelLog.MAX_BRANCH_COUNT - branches.size()))
+          .forEach(branches::add);
+    }
+  }
+
   private List<Dependency> getUnmergedHeads(@Nullable FeedPosition excluded) {
+    return new ArrayList<>(findUnmergedHeads(excluded).values());
+  }
+
+  private Map<FeedPosition, Dependency> findUnmergedHeads(@Nullable FeedPosition excluded) {
     List<FeedPosition> positions = log.getHeads(self);
     heads.keySet().retainAll(positions);
-    List<Dependency> dependencies = new ArrayList<>();
+    Map<FeedPosition, Dependency> dependencies = new LinkedHashMap<>();
     for (FeedPosition position : positions) {
       Head head = heads.get(position);
       Post post = head == null ? log.readPost(position) : null;
@@ -233,7 +276,7 @@ final class OwnFeed {
           && !head.isMerged
           && !position.equals(excluded)
           && !precedesPrunedDamage(position)) {
-        dependencies.add(head.dependency);
+        dependencies.put(position, head.dependency);
       }
     }
     return dependencies;

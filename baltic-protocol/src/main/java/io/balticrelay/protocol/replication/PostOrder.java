@@ -138,6 +138,19 @@ final class PostOrder {
     storedValue.markDirty();
   }
 
+  /** Adds {@code heads} to the recorded frontier, which stands in for an unreadable head. */
+  void extendFrontier(ChannelId channel, List<Dependency> heads) {
+    Map<Integer, Dependency> headsByTag = new LinkedHashMap<>();
+    heads.forEach(head -> headsByTag.putIfAbsent(head.tag(), head));
+    Entry entry = entries.get(channel);
+    if (entry != null) {
+      entry.frontier().forEach(head -> headsByTag.putIfAbsent(head.tag(), head));
+    }
+    List<Dependency> frontier = new ArrayList<>(headsByTag.values());
+    updateFrontier(
+        channel, frontier.subList(0, Math.min(frontier.size(), ChannelLog.MAX_BRANCH_COUNT)));
+  }
+
   /** Keeps the recorded frontier, except for dropped drafts, which are above {@code feedEnd}. */
   void limitFrontier(ChannelId channel, long feedEnd) {
     Entry entry = entries.get(channel);

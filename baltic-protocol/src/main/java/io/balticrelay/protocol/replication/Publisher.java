@@ -99,7 +99,7 @@ public final class Publisher {
   private void addDraft(ChannelId channel, Post post) {
     FeedWriter writer = Objects.requireNonNull(writers.get(channel));
     staleWriters.forEach(this::updateFrontier);
-    staleWriters.clear();
+    staleWriters.removeIf(stale -> !stale.isFrontierIncomplete());
     if (!order.hasChannel(channel)) {
       // A channel's first post names all others, so omit those that retention has emptied.
       order.removeChannels(
@@ -141,7 +141,10 @@ public final class Publisher {
     context.getStore().getOutbox().addPost(channel, draft);
     writer.getSavedLengths().onPosted();
     writer.addDraft(draft);
-    order.recordPost(channel, writer.getFrontier());
+    // The post will be published, so a read error must not refuse it.
+    if (!context.tryStoreOperation(() -> order.recordPost(channel, writer.getFrontier()))) {
+      invalidateFrontier(writer);
+    }
     auditor.addNewDraft(channel, draft);
   }
 
@@ -501,7 +504,11 @@ public final class Publisher {
   void updateFrontier(FeedWriter writer) {
     if (!writer.isBelowWatermark() || !writer.getDrafts().isEmpty()) {
       List<Dependency> frontier = writer.getFrontier();
-      if (frontier.isEmpty()) {
+      if (writer.isFrontierIncomplete()) {
+        frontier = new ArrayList<>(frontier);
+        frontier.addAll(recoveredHeads.getHeads(writer.getChannel().getId()));
+        order.extendFrontier(writer.getChannel().getId(), frontier);
+      } else if (frontier.isEmpty()) {
         order.limitFrontier(
             writer.getChannel().getId(), writer.getChannel().getFeedEnd(context.getSelf()));
       } else {
