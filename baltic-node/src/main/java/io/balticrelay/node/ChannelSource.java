@@ -95,10 +95,11 @@ final class ChannelSource implements MessageSource {
       }
       servedOffsets.recordMessages(name, stored);
       for (StoredMessage message : stored) {
-        if (!messageFactory.addMessage(messages, name, message)) {
+        Cursor next = new Cursor(message.offset(), message.prefixHash());
+        if (!messageFactory.addMessage(messages, name, message, next)) {
           return new Batch(messages, end, Remainder.NONE);
         }
-        end = new Cursor(message.offset(), message.prefixHash());
+        end = next;
       }
     } catch (PrunedOffsetException e) {
       return new Batch(List.of(), cursor, Remainder.AVAILABLE); // The floor has just moved.

@@ -25,8 +25,11 @@ final class MessageFactory {
     this.isRevoked = isRevoked;
   }
 
-  /** Adds a message with its cursor in the channel's stream; see the other overload. */
+  /** Adds a message of a history page, and records it as served; see the other overload. */
   boolean addMessage(List<Message> output, String channel, StoredMessage stored) {
+    if (stored.offset() > 0) {
+      servedOffsets.recordMessages(channel, List.of(stored));
+    }
     return addMessage(output, channel, stored, new Cursor(stored.offset(), stored.prefixHash()));
   }
 

@@ -52,13 +52,17 @@ final class ServedOffsets {
     for (StoredMessage message : messages) {
       entries.putInt(hashId(message.author(), message.postId())).putInt(message.prefixHash());
     }
+    writeEntries(channelName, messages.get(0).offset(), entries);
+  }
+
+  private void writeEntries(String channelName, long firstOffset, ByteBuffer entries) {
     synchronized (fileLocks.computeIfAbsent(channelName, unused -> new Object())) {
       try {
         if (!Files.isDirectory(directory)) {
           Files.createDirectory(directory);
         }
         int fileIndex = 0;
-        while (!tryWriteEntries(getFile(channelName, fileIndex), messages.get(0), entries)) {
+        while (!tryWriteEntries(getFile(channelName, fileIndex), firstOffset, entries)) {
           fileIndex++;
         }
       } catch (IOException e) {
@@ -67,11 +71,14 @@ final class ServedOffsets {
     }
   }
 
-  /** Returns false if {@code path} has another entry for one of the offsets from {@code first}. */
-  private static boolean tryWriteEntries(Path path, StoredMessage first, ByteBuffer entries)
+  /**
+   * Returns false if {@code path} has another entry for one of the offsets from {@code
+   * firstOffset}.
+   */
+  private static boolean tryWriteEntries(Path path, long firstOffset, ByteBuffer entries)
       throws IOException {
     try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
-      ByteBuffer stored = readEntries(file, first.offset(), entries.capacity());
+      ByteBuffer stored = readEntries(file, firstOffset, entries.capacity());
       boolean isChanged = false;
       for (int index = 0; index < entries.capacity(); index += Long.BYTES) {
         if (stored.getLong(index) != entries.getLong(index)) {
@@ -82,7 +89,7 @@ final class ServedOffsets {
         }
       }
       if (isChanged) {
-        file.seek(first.offset() * Long.BYTES);
+        file.seek(firstOffset * Long.BYTES);
         file.write(entries.array(), entries.arrayOffset(), entries.capacity());
       }
       return true;
@@ -98,8 +105,16 @@ final class ServedOffsets {
   boolean isPrefixUnchanged(String channelName, ChannelReader reader, long offset, MessageId id) {
     List<Integer> prefixHashes = findPrefixHashes(channelName, offset, id);
     if (prefixHashes.isEmpty()) {
-      return offset <= reader.getInitialMessageCount()
-          || offset <= highestOffsets.getOrDefault(channelName, 0L);
+      if (offset
+          > Math.max(
+              reader.getInitialMessageCount(), highestOffsets.getOrDefault(channelName, 0L))) {
+        return false;
+      } else if (offset > reader.getFloorOffset()) {
+        ByteBuffer entry = ByteBuffer.allocate(Long.BYTES);
+        entry.putInt(hashId(id.author(), id.postId())).putInt(reader.getPrefixHash(offset));
+        writeEntries(channelName, offset, entry);
+      }
+      return true;
     }
     return prefixHashes.stream().allMatch(prefixHash -> reader.hasPrefix(offset, prefixHash));
   }

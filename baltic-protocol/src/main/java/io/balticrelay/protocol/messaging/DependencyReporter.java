@@ -35,6 +35,9 @@ final class DependencyReporter {
   private static final int MAX_READ_COUNT = 256;
   private static final int MAX_READ_BYTES = 1 << 20;
 
+  /** The messages of one feed that a scan reads, if their headers mark no dependency as saved. */
+  private static final int MAX_SCAN_DEPTH = 1_024;
+
   /** The ticks after which a reported dependency of a backlog has become evidence. */
   private static final int EVIDENCE_TICK_COUNT = 3;
 
@@ -116,6 +119,13 @@ final class DependencyReporter {
     storedValue.flush();
   }
 
+  /** Finds the dependencies on {@code channel} that an earlier {@code since} has excluded. */
+  void repeatScan(ChannelId channel) {
+    onUnfollowed(channel);
+    queuedChannels.add(channel);
+    scanAlarm.scheduleWithin(0);
+  }
+
   /** Returns whether {@code channel} may be about to get evidence from the other logs. */
   boolean isScanPending(ChannelId channel) {
     return queuedChannels.contains(channel) || scanningChannels.contains(channel);
@@ -153,7 +163,9 @@ final class DependencyReporter {
       }
       List<FeedPosition> heads = source.getLog().getHeads();
       if (!heads.isEmpty()) {
-        scanHeads(session, heads, 0);
+        ArrayDeque<RangeQuery> queries = new ArrayDeque<>();
+        heads.forEach(head -> queries.add(new RangeQuery(head, head.sequence(), head.sequence())));
+        scanMessages(session, queries);
         return;
       }
     }
@@ -164,32 +176,41 @@ final class DependencyReporter {
     }
   }
 
-  private void scanHeads(ChannelSession session, List<FeedPosition> heads, int startIndex) {
-    if (startIndex >= heads.size() || !isOpen(session)) {
+  private void scanMessages(ChannelSession session, ArrayDeque<RangeQuery> pendingQueries) {
+    if (pendingQueries.isEmpty() || !isOpen(session)) {
       scanNextSession();
       return;
     }
-    List<RangeQuery> queries =
-        heads.subList(startIndex, Math.min(heads.size(), startIndex + MAX_READ_COUNT)).stream()
-            .map(head -> new RangeQuery(head, head.sequence(), head.sequence()))
-            .collect(Collectors.toList());
     Channel source = session.getChannel();
     source
         .getLog()
         .readRanges(
-            queries,
+            pendingQueries.stream().limit(MAX_READ_COUNT).collect(Collectors.toList()),
             MAX_READ_BYTES,
             results -> {
-              List<MessageRange> ranges = new ArrayList<>();
-              results.forEach(result -> ranges.addAll(result.ranges()));
-              for (MessageRange range : ranges) {
-                Report report =
-                    new Report(source, range.author(), true, scanningChannels::contains);
-                report.addRange(range, true);
-                hasScanReported |= report.hasReported();
-              }
-              scanHeads(session, heads, startIndex + results.size());
+              results.forEach(
+                  result -> {
+                    RangeQuery query = pendingQueries.remove();
+                    long sequence = query.firstSequence() - 1;
+                    if (scanRanges(source, result.ranges())
+                        && sequence > Math.max(0, query.head().sequence() - MAX_SCAN_DEPTH)) {
+                      pendingQueries.add(new RangeQuery(query.head(), sequence, sequence));
+                    }
+                  });
+              scanMessages(session, pendingQueries);
             });
+  }
+
+  /** Reports {@code ranges}, and returns whether their predecessor has to be read too. */
+  private boolean scanRanges(Channel source, List<MessageRange> ranges) {
+    boolean needsPredecessor = false;
+    for (MessageRange range : ranges) {
+      Report report = new Report(source, range.author(), true, scanningChannels::contains);
+      report.addRange(range, true);
+      hasScanReported |= report.hasReported();
+      needsPredecessor |= report.hasUnmarkedDependency(range.posts().get(0).header());
+    }
+    return needsPredecessor;
   }
 
   private boolean isOpen(ChannelSession session) {
@@ -242,6 +263,14 @@ final class DependencyReporter {
         saved.forEach(dependency -> addDependency(dependency, reportedDependencyAliases));
         addLengths(HeaderExtension.getSavedLengths(header));
       }
+    }
+
+    /** Returns whether only an earlier header can show that a missing dependency was saved. */
+    boolean hasUnmarkedDependency(@Nullable MessageHeader header) {
+      List<Dependency> unmarked = new ArrayList<>(HeaderExtension.getInheritedDependencies(header));
+      unmarked.removeAll(HeaderExtension.getSavedInheritedDependencies(header));
+      return unmarked.stream()
+          .anyMatch(named -> findTarget(named, reportedDependencyAliases) != null);
     }
 
     void addLengths(Map<ChannelId, Long> lengths) {

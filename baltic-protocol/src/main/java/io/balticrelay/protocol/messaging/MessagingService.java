@@ -255,7 +255,11 @@ public final class MessagingService implements Messaging, Neighbor.Listener, Cha
 
   @Override
   public void setSince(ChannelId channel, long sinceMillis) {
-    getFollowedSession(channel).setSince(sinceMillis);
+    ChannelSession session = getFollowedSession(channel);
+    if (sinceMillis < session.getChannel().getSinceMillis()) {
+      shared.dependencyReporter().repeatScan(channel);
+    }
+    session.setSince(sinceMillis);
   }
 
   @Override

@@ -22,6 +22,9 @@ final class DependencyEvidence {
   private static final String FORGOTTEN_KEY = "forgotten-dependencies";
   private static final int MAX_AUTHOR_COUNT = 16_384;
 
+  /** More candidates are written once a second, and not after each change. */
+  private static final int MAX_PROMPT_WRITE_COUNT = 16;
+
   /** The time for which the dependency of a live message may be in flight. */
   private static final int LIVE_DELAY_MILLIS = 15_000;
 
@@ -41,6 +44,8 @@ final class DependencyEvidence {
 
   private boolean isDirty;
   private boolean isForgottenDirty;
+  private boolean hasUnwrittenCandidate;
+  private boolean hasWrittenCandidate;
 
   /** A dependency that becomes evidence at {@code dueMillis}, once no peer offers it. */
   private record Candidate(Dependency dependency, long dueMillis) {}
@@ -83,8 +88,37 @@ final class DependencyEvidence {
         && (erased == null || dependency.sequence() > erased.sequence())
         && isMissing(author, dependency)) {
       int delayMillis = isFromBacklog ? BACKLOG_DELAY_MILLIS : LIVE_DELAY_MILLIS;
-      candidates.put(author, new Candidate(dependency, context.getTimeMillis() + delayMillis));
+      Dependency merged =
+          previous != null && isMissing(author, previous.dependency())
+              ? mergeDependencies(previous.dependency(), dependency)
+              : dependency;
+      putCandidate(author, new Candidate(merged, context.getTimeMillis() + delayMillis));
+    } else if (previous != null
+        && dependency.timestampMillis() > previous.dependency().timestampMillis()
+        && dependency.sequence() <= previous.dependency().sequence()
+        && isMissing(author, dependency)) {
+      putCandidate(
+          author,
+          new Candidate(
+              mergeDependencies(previous.dependency(), dependency), previous.dueMillis()));
     }
+  }
+
+  private void putCandidate(MemberId author, Candidate candidate) {
+    candidates.put(author, candidate);
+    hasUnwrittenCandidate = true;
+    if (channel.getPeers().isEmpty() && candidates.size() <= MAX_PROMPT_WRITE_COUNT) {
+      writeState(); // The message is not in flight.
+    }
+  }
+
+  /**
+   * Returns the higher dependency, with the later timestamp. A saved length has none, and {@code
+   * since} excludes no successor of a message that it includes.
+   */
+  private static Dependency mergeDependencies(Dependency left, Dependency right) {
+    return (left.sequence() > right.sequence() ? left : right)
+        .withTimestamp(Math.max(left.timestampMillis(), right.timestampMillis()));
   }
 
   boolean hasMissingMessage() {
@@ -138,8 +172,7 @@ final class DependencyEvidence {
         || dependencies.size() >= MAX_AUTHOR_COUNT) {
       return false;
     }
-    dependencies.merge(
-        author, dependency, (left, right) -> left.sequence() > right.sequence() ? left : right);
+    dependencies.merge(author, dependency, DependencyEvidence::mergeDependencies);
     isDirty = true;
     return true;
   }
@@ -151,7 +184,16 @@ final class DependencyEvidence {
 
   private void writeState() {
     isForgottenDirty = isForgottenDirty && !tryWriteDependencies(FORGOTTEN_KEY, forgotten);
-    isDirty = isDirty && !tryWriteDependencies(STATE_KEY, dependencies);
+    if (isDirty || (candidates.isEmpty() ? hasWrittenCandidate : hasUnwrittenCandidate)) {
+      // No message is in flight across a restart, so the next process takes candidates as evidence.
+      Map<MemberId, Dependency> entries = new LinkedHashMap<>(dependencies);
+      candidates.forEach(
+          (author, candidate) ->
+              entries.merge(author, candidate.dependency(), DependencyEvidence::mergeDependencies));
+      isDirty = !tryWriteDependencies(STATE_KEY, entries);
+      hasWrittenCandidate = !candidates.isEmpty();
+      hasUnwrittenCandidate = false;
+    }
   }
 
   private boolean tryWriteDependencies(String stateKey, Map<MemberId, Dependency> entries) {

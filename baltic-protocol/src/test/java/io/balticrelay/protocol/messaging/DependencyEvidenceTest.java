@@ -5,6 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.balticrelay.protocol.channel.SyncState;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.DeviceClass;
+import io.balticrelay.protocol.message.Dependency;
+import io.balticrelay.protocol.message.Hash;
+import io.balticrelay.protocol.message.HeaderExtension;
+import io.balticrelay.protocol.message.MessageHeader;
+import io.balticrelay.protocol.message.Post;
+import io.balticrelay.protocol.message.VerifiedRange;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -57,6 +63,69 @@ class DependencyEvidenceTest {
     reader.service.setSince(JOBS, author.getLog().getNewestHeader().timestampMillis());
     linkReader();
     assertThat(getJobsState()).isEqualTo(SyncState.CURRENT);
+  }
+
+  @Test
+  void findsDependencyThatALoweredSinceIncludes() {
+    ignoresDependencyThatSinceExcludes();
+
+    reader.service.setSince(JOBS, 0);
+    fleet.advanceTime(30_000);
+
+    assertThat(getJobsState()).isEqualTo(SyncState.BEHIND);
+  }
+
+  @Test
+  void keepsDependencyOfALiveHeaderAcrossRestart() {
+    reader.service.followChannel(JOBS);
+    fleet.linkDevices(reader, chatHolders.get(1));
+    postJobAndChat(true);
+    fleet.advanceTime(2_000);
+    assertThat(reader.getLog().getMessageCount()).isEqualTo(1);
+
+    reader.restartProcess();
+    linkReader();
+
+    assertThat(getJobsState()).isEqualTo(SyncState.BEHIND);
+  }
+
+  @Test
+  void savedLengthKeepsTheTimestampOfALowerDependency() {
+    postJobAndChat(true);
+    linkReader();
+    fleet.linkDevices(author, chatHolders.get(0));
+    fleet.linkToAll(author, jobHolders);
+    fleet.advanceTime(15_000);
+    author.service.postMessage(JOBS, fleet.createPost(10), failure -> {});
+    author.postMessage();
+    fleet.advanceTime(30_000);
+
+    reader.service.setSince(JOBS, 1);
+    fleet.advanceTime(30_000);
+
+    assertThat(getJobsState()).isEqualTo(SyncState.BEHIND);
+  }
+
+  @Test
+  void newFollowReadsBackFromAHeaderThatMarksNoDependencyAsSaved() {
+    long timeMillis = fleet.scheduler.getWallTimeMillis();
+    List<Dependency> job = List.of(new Dependency(JOBS, 1, 1).withTimestamp(timeMillis - 1));
+    MessageHeader header = new MessageHeader(timeMillis, timeMillis, List.of());
+    Post naming =
+        fleet.createPost(10).withHeader(HeaderExtension.setFrontier(header, job, List.of(), true));
+    Post inheriting =
+        fleet.createPost(10).withHeader(HeaderExtension.setFrontier(header, List.of(), job, true));
+    VerifiedRange signed =
+        author.authenticator.signPosts(CHAT, 1, Hash.ZERO, List.of(naming, inheriting));
+    FakeFleet.storeRanges(List.of(reader), List.of(signed));
+    fleet.linkDevices(reader, chatHolders.get(1));
+    fleet.advanceTime(30_000);
+    assertThat(reader.getLog().getMessageCount()).isEqualTo(2);
+
+    reader.service.followChannel(JOBS);
+    fleet.advanceTime(30_000);
+
+    assertThat(getJobsState()).isEqualTo(SyncState.BEHIND);
   }
 
   private void postJobAndChat(boolean isSaved) {

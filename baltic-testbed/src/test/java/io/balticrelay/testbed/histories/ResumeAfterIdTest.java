@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.balticrelay.node.BalticException;
 import io.balticrelay.node.ChannelOptions;
 import io.balticrelay.node.Cursor;
+import io.balticrelay.node.HistoryQuery;
 import io.balticrelay.node.Message;
 import io.balticrelay.node.Subscription;
 import io.balticrelay.protocol.channel.FetchPriority;
+import io.balticrelay.testbed.fleet.FileTrees;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -17,6 +19,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A reader resumes with an offset and an id. Each author holds only its own post. */
 class ResumeAfterIdTest {
@@ -67,6 +71,25 @@ class ResumeAfterIdTest {
   void refusesOffsetThatRestoredDirectoryHasNotServed() throws IOException {
     Device.copyTree(world.directory.resolve("backup"), reader.directory);
     fetchPosts(2, 1, 0);
+
+    assertRefusal();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void recordsHistoryPagesAndAcceptedResumes(boolean isPage) throws IOException {
+    FileTrees.deleteTree(reader.directory.resolve("identity/served-offsets"));
+    reader.startProcess(true);
+    if (isPage) {
+      world.awaitResult(reader.getNode().readHistory(CHANNEL, HistoryQuery.NEWEST));
+    } else {
+      resumeAfter(second);
+    }
+    reader.closeProcess();
+    reader.replaceStore(false);
+    fetchPosts(2, 1, 0);
+    reader.closeProcess();
+    reader.startProcess(true);
 
     assertRefusal();
   }
