@@ -3,6 +3,7 @@ package io.balticrelay.testbed.histories;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.balticrelay.protocol.channel.FetchPriority;
+import io.balticrelay.protocol.channel.SyncState;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -12,7 +13,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A saved post in {@code chat} names a post of another channel that is lost. */
+/** A saved post in {@code chat} follows a post of another channel that its author has lost. */
 class LostPostTest {
   private static final int DEVICE_COUNT = 6;
 
@@ -73,6 +74,38 @@ class LostPostTest {
     StreamReader reader = world.devices.get(3).application.deviceReader;
     reader.readToEnd();
     assertThat(reader.deliveredPosts.get(successor.index)).isTrue();
+  }
+
+  @Test
+  void postDuringAReadErrorFollowsARecoveredPost() throws IOException {
+    ModelChannel jobs = new ModelChannel("jobs", null);
+    followChannel(jobs);
+    postMessage(jobs);
+    world.runFor(30_000);
+    author.killProcess();
+    author.replaceStore(false);
+    author.bringOnline();
+    world.runFor(30_000);
+    author.isUnreadable = path -> path.toString().endsWith(".segment");
+    ModelPost successor = postMessage(chat);
+    world.runFor(500);
+    author.isUnreadable = path -> false;
+    world.runFor(30_000);
+
+    Device reader = world.devices.get(0);
+    reader.startProcess(false);
+    reader.application.deviceReader.stopReading();
+    world.awaitResult(reader.getNode().followChannel(chat.name));
+    world.runFor(30_000);
+    followers.forEach(Device::closeProcess);
+    world.awaitResult(reader.getNode().followChannel(jobs.name));
+    world.runFor(30_000);
+
+    assertThat(successor.savedMillis).isNotEqualTo(ModelPost.NEVER);
+    assertThat(
+            world.awaitResult(reader.getNode().getStatus()).channels().get(jobs.name).syncState())
+        .as("the header in chat names the post in jobs")
+        .isEqualTo(SyncState.BEHIND);
   }
 
   private void followChannel(ModelChannel channel) {
