@@ -35,8 +35,8 @@ final class DependencyReporter {
   private static final int MAX_READ_COUNT = 256;
   private static final int MAX_READ_BYTES = 1 << 20;
 
-  /** The messages of one feed that a scan reads, if their headers mark no dependency as saved. */
-  private static final int MAX_SCAN_DEPTH = 1_024;
+  /** The limit on the messages below the heads that a scan reads in one channel. */
+  private static final int MAX_PREDECESSOR_COUNT = 4_096;
 
   /** The ticks after which a reported dependency of a backlog has become evidence. */
   private static final int EVIDENCE_TICK_COUNT = 3;
@@ -58,6 +58,7 @@ final class DependencyReporter {
   private boolean isScanRunning;
   private boolean hasScanReported;
   private int remainingTickCount;
+  private int remainingPredecessorCount;
 
   /** Without a stored value, the channels are taken as scanned until the device is first online. */
   private boolean isScanRequired;
@@ -165,6 +166,7 @@ final class DependencyReporter {
       if (!heads.isEmpty()) {
         ArrayDeque<RangeQuery> queries = new ArrayDeque<>();
         heads.forEach(head -> queries.add(new RangeQuery(head, head.sequence(), head.sequence())));
+        remainingPredecessorCount = MAX_PREDECESSOR_COUNT;
         scanMessages(session, queries);
         return;
       }
@@ -193,7 +195,8 @@ final class DependencyReporter {
                     RangeQuery query = pendingQueries.remove();
                     long sequence = query.firstSequence() - 1;
                     if (scanRanges(source, result.ranges())
-                        && sequence > Math.max(0, query.head().sequence() - MAX_SCAN_DEPTH)) {
+                        && sequence > 0
+                        && remainingPredecessorCount-- > 0) {
                       pendingQueries.add(new RangeQuery(query.head(), sequence, sequence));
                     }
                   });
@@ -208,7 +211,11 @@ final class DependencyReporter {
       Report report = new Report(source, range.author(), true, scanningChannels::contains);
       report.addRange(range, true);
       hasScanReported |= report.hasReported();
-      needsPredecessor |= report.hasUnmarkedDependency(range.posts().get(0).header());
+      MessageHeader header = range.posts().get(0).header();
+      needsPredecessor |=
+          header != null
+              && (!HeaderExtension.isFrontierComplete(header)
+                  || report.hasUnmarkedDependency(header));
     }
     return needsPredecessor;
   }

@@ -106,15 +106,20 @@ class DependencyEvidenceTest {
     assertThat(getJobsState()).isEqualTo(SyncState.BEHIND);
   }
 
-  @Test
-  void newFollowReadsBackFromAHeaderThatMarksNoDependencyAsSaved() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void newFollowReadsBackFromAHeaderThatMarksNoDependencyAsSaved(boolean isInherited) {
     long timeMillis = fleet.scheduler.getWallTimeMillis();
     List<Dependency> job = List.of(new Dependency(JOBS, 1, 1).withTimestamp(timeMillis - 1));
     MessageHeader header = new MessageHeader(timeMillis, timeMillis, List.of());
     Post naming =
         fleet.createPost(10).withHeader(HeaderExtension.setFrontier(header, job, List.of(), true));
     Post inheriting =
-        fleet.createPost(10).withHeader(HeaderExtension.setFrontier(header, List.of(), job, true));
+        fleet
+            .createPost(10)
+            .withHeader(
+                HeaderExtension.setFrontier(
+                    header, List.of(), isInherited ? job : List.of(), isInherited));
     VerifiedRange signed =
         author.authenticator.signPosts(CHAT, 1, Hash.ZERO, List.of(naming, inheriting));
     FakeFleet.storeRanges(List.of(reader), List.of(signed));
