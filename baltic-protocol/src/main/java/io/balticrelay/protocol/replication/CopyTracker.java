@@ -193,8 +193,8 @@ final class CopyTracker {
     }
     context.getOverlay().retainLink(peer.getLink().getNeighbor());
     if (required.isEmpty()) {
-      // The log has only statements, and an acknowledgement needs a position.
-      if (peer.isHolder() && hasSameStatements(peer)) {
+      // The log has only statements and floors, and an acknowledgement needs a position.
+      if (peer.isHolder() && hasSameStatements(peer) && hasFloors(peer)) {
         holders.add(peer.getId());
       }
       return;
@@ -207,14 +207,28 @@ final class CopyTracker {
         new ReplicateRequest(channel.getId(), positions, true, false, listRequiredStatements()));
   }
 
-  /** Returns the fingerprints of the rosters and keys and, with messages, of the policy. */
+  /** A current peer with messages has a different vector, since this log has none. */
+  private boolean hasFloors(ChannelPeer peer) {
+    StatusFrame status = peer.getStatus();
+    return !hasFloorEnds()
+        || hasSameVector(peer)
+        || (status != null && status.messageCount() > 0 && peer.isCaughtUp());
+  }
+
+  private boolean hasFloorEnds() {
+    return !channel.getLog().getFloorEnds().getItems(0, -1).isEmpty();
+  }
+
+  /**
+   * Returns the fingerprints of the rosters and keys and, with messages or floors, of the policy.
+   */
   private List<Long> listRequiredStatements() {
-    boolean hasMessages = channel.getLog().getMessageCount() > 0;
+    boolean needsPolicy = channel.getLog().getMessageCount() > 0 || hasFloorEnds();
     List<Long> fingerprints = new ArrayList<>();
     for (Statement statement : statements.getItems(0, -1)) {
       if (fingerprints.size() < ReplicateRequest.MAX_STATEMENT_COUNT
           && (statement.isPrivate()
-              || (hasMessages && RetentionPolicy.fromStatement(statement) != null))) {
+              || (needsPolicy && RetentionPolicy.fromStatement(statement) != null))) {
         fingerprints.add(statement.computeFingerprint());
       }
     }

@@ -1,0 +1,32 @@
+package io.balticrelay.protocol.messaging;
+
+import static io.balticrelay.protocol.messaging.FakeFleet.CHANNEL;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.balticrelay.protocol.identity.DeviceClass;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class PrunedLogRetirementTest extends RetentionFleet {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 30})
+  void retiringDeviceCopiesFloorsOfLogWithoutMessages(int laterDayCount) {
+    setRetention(1, 1);
+    postMessages(3);
+    skipDays(2);
+    setRetention(2, laterDayCount);
+    assertThat(author.getLog().getMessageCount()).isZero();
+    laptops.stream().filter(laptop -> laptop != author).forEach(FakeDevice::disconnect);
+    author.service.startRetirement();
+    fleet.advanceTime(10_000);
+    assertThat(author.service.listUnconfirmedLogs()).containsExactly(CHANNEL);
+
+    List<FakeDevice> phones = fleet.addBystanders(3, DeviceClass.PHONE);
+    fleet.linkToAll(author, phones);
+    fleet.advanceTime(60_000);
+
+    assertThat(author.service.listUnconfirmedLogs()).isEmpty();
+    assertThat(phones).noneMatch(phone -> phone.getLog().getFloors(author.id).isEmpty());
+  }
+}
