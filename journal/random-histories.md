@@ -129,6 +129,7 @@ were steps already. On 250fb076, 589 of the first 600 passed, with only the firs
 | 1000000000100, 1000000000363 | The same messages were stored on two branches, and pages repeated them. |
 | 1000000001010, 1000000001062, 1000000001145, on 6207c05c | A damaged message that is older than `since` was not repaired. |
 | 1000000001343, 1000000001528, on 6207c05c | A wrong order in a forked feed, and pruned content on disk. Not traced. |
+| 1000000001493 | The test hangs at a close: on its only thread, one worker task waits for a log that another is to load. |
 
 The model excuses four effects of damage. The `.index` of a damaged segment is never deleted, because offsets then change even days after the repair.
 A repaired message may outlast its pruning on disk, since its copy starts a new period. A later process may report the damaged bytes again.
