@@ -2,6 +2,7 @@
  *
  * BAD_SECTOR is "DEVICE INODE START END". A read that begins in the range fails with EIO, and one that begins before it is
  * short. A file that replaces the affected one has another inode, and is readable.
+ * BAD_SECTOR_DELAY_S is the duration of each failing read (default: 0).
  */
 #define _GNU_SOURCE
 #include <dlfcn.h>
@@ -26,6 +27,8 @@ static ssize_t limit_read_size(int descriptor, size_t size, off64_t offset) {
   if (offset < 0) offset = lseek64(descriptor, 0, SEEK_CUR);
   if (offset >= end_offset || offset >= status.st_size || offset + (off64_t)size <= start_offset) return size;
   if (offset < start_offset) return start_offset - offset;
+  const char *delay_s = getenv("BAD_SECTOR_DELAY_S");
+  if (delay_s) sleep(atoi(delay_s));
   errno = EIO;
   return -1;
 }
