@@ -444,6 +444,14 @@ public final class FloorNegotiator implements OfferFilter {
       restartPolls();
     }
     hiddenHistory.scheduleDelivery();
+    if (!log.getDamagedFeedLengths().isEmpty()) {
+      context.tryStoreOperation(
+          () -> {
+            if (provisionalFloors.recordDamage()) {
+              restartPolls();
+            }
+          });
+    }
     releasePostponedHeads();
     proof.storeProof();
     selector.removeFetchedHeads();

@@ -98,6 +98,7 @@ final class FloorSelector {
     return sinceMillis > 0
         && channel.getRole() == Channel.Role.FOLLOWER
         && head.sequence() > channel.getFeedEnd(head.author()) + 1
+        && log.getDamagedFeedLength(head.author()) == 0
         && log.getMaxTimestamp(head.author()) < sinceMillis;
   }
 

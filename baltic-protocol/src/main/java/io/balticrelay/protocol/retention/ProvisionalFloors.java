@@ -51,6 +51,9 @@ final class ProvisionalFloors {
   /** For each author, the first and the last refusal of a series of acknowledgements. */
   private final Map<MemberId, Refusals> refusalsByAuthor = new HashMap<>();
 
+  /** The authors of whom the log has lost a message below an excluded floor. */
+  private final Set<MemberId> damagedAuthors = new HashSet<>();
+
   /** The owed floors that an operator has told the device not to wait for. */
   private final Set<String> forgottenKeys;
 
@@ -212,7 +215,8 @@ final class ProvisionalFloors {
   }
 
   /**
-   * Returns whether only an author's need of a holder makes the history below {@code floor} owed.
+   * Returns whether only a repair or an author's need of a holder makes the history below {@code
+   * floor} owed.
    */
   boolean isHidden(FeedFloor floor) {
     Entry entry = entries.get(floor.getPosition());
@@ -224,9 +228,26 @@ final class ProvisionalFloors {
             : entry == null || entry.sinceMillis() > 0);
   }
 
+  /**
+   * Makes the history owed below each excluded floor that follows a lost message, because no peer's
+   * head leads to that message. Returns whether it has found a further author.
+   *
+   * @throws StoreException if a read fails
+   */
+  boolean recordDamage() {
+    int previousCount = damagedAuthors.size();
+    for (ChannelLog.DamagedSpan span : log.getDamagedSpans()) {
+      if (log.getFloors(span.author()).stream()
+          .anyMatch(floor -> !isPruned(floor) && span.firstSequence() <= floor.sequence())) {
+        damagedAuthors.add(span.author());
+      }
+    }
+    return damagedAuthors.size() > previousCount;
+  }
+
   private boolean isLastResort(MemberId author) {
     Refusals refusals = refusalsByAuthor.get(author);
-    return refusals != null && refusals.isTimedOut();
+    return (refusals != null && refusals.isTimedOut()) || damagedAuthors.contains(author);
   }
 
   /**

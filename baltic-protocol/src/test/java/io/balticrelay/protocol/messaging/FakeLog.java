@@ -132,6 +132,14 @@ final class FakeLog implements ChannelLog {
     updateHeads(author, list -> list.add(previous));
   }
 
+  /** Loses the message at {@code head}, which must be the only one of its branch. */
+  void loseMessage(FeedPosition head) {
+    damagedSpans.add(new DamagedSpan(head.author(), head.sequence(), head.sequence()));
+    damagedFeedLengths.put(head.author(), head.sequence());
+    messages.remove(head);
+    updateHeads(head.author(), list -> list.remove(head));
+  }
+
   void truncateRanges(int rangeCount) {
     List<VerifiedRange> kept = List.copyOf(ranges.subList(0, rangeCount));
     ranges.clear();

@@ -3,10 +3,13 @@ package io.balticrelay.protocol.messaging;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.balticrelay.protocol.identity.DeviceClass;
+import io.balticrelay.protocol.message.FeedPosition;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A {@code since} that is later than the end of a feed that the log already has. */
 class RaisedSinceTest extends RetentionFleet {
@@ -38,6 +41,25 @@ class RaisedSinceTest extends RetentionFleet {
 
     expectedIds.addAll(oldIds);
     assertThat(phone.getLog().getPostIds()).isEqualTo(expectedIds);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void repairsHeldMessageThatPrecedesSince(boolean isFloorAddedFirst) {
+    FeedPosition held = phone.getLog().getHeads().get(0);
+    phone.service.setSince(CHANNEL, sinceMillis);
+    if (isFloorAddedFirst) {
+      fleet.linkToAll(phone, laptops);
+      fleet.advanceTime(10_000);
+      phone.disconnect();
+    }
+
+    phone.getLog().loseMessage(held);
+    phone.store.damageListener.accept(CHANNEL);
+    fleet.linkToAll(phone, laptops);
+    fleet.advanceTime(10_000);
+
+    assertThat(phone.getLog().contains(held)).isTrue();
   }
 
   @Test
