@@ -93,7 +93,7 @@ class CommandOutcomeIT {
         .doesNotContain("revoked");
     fleet.startNode("guest");
     String offer = fleet.runSuccessfully("invite", "create", "--data", "phone");
-    assertOutputFailures("invite accept --data guest " + offer);
+    assertOutputFailures("invite accept --data guest " + offer, "retire --data guest");
     fleet.startNode("visitor");
     offer = fleet.runSuccessfully("invite", "create", "--data", "contact");
     String answer = fleet.runSuccessfully("invite", "accept", "--data", "visitor", offer);
