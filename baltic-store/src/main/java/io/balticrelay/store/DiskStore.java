@@ -306,12 +306,13 @@ public final class DiskStore implements MessageStore, Closeable {
     return new ArrayList<>(logs.keySet());
   }
 
-  /** Counts the segments before compression, without the indexes. */
+  /** Counts the segments before compression, without the indexes. An unreadable end is not 0. */
   @Override
   public long getLogBytes(ChannelId channel) {
     DiskChannelLog log = logs.get(channel);
     return log != null
-        ? log.getAppendPosition() - log.getFloorPosition()
+        ? Math.max(
+            log.getAppendPosition() - log.getFloorPosition(), hasUnreadableEnd(channel) ? 1 : 0)
         : measureClosedLog(channel);
   }
 

@@ -1,17 +1,22 @@
 package io.balticrelay.store;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Queue;
 import java.util.Set;
 
 /**
  * Runs the checks that the open logs' {@link CheckSchedule}s make due, so that peers repair damage
- * while they still have copies. One check runs at a time, and each second starts about one
+ * while they still have copies. One routine check runs at a time, and each second starts about one
  * segment's worth of reads. Confined to the protocol thread.
  */
 final class LogVerifier {
+  /** Urgent checks overlap others, so that a slow read delays only its own log. */
+  private static final int MAX_RUNNING_CHECK_COUNT = 4;
+
   private final StoreContext context;
   private final Collection<DiskChannelLog> logs;
 
@@ -21,8 +26,8 @@ final class LogVerifier {
   /** The logs for whose check an acknowledgement waits. */
   private final Set<DiskChannelLog> urgentLogs = new LinkedHashSet<>();
 
+  private final Set<DiskChannelLog> runningLogs = new HashSet<>();
   private long remainingBytes;
-  private boolean isCheckRunning;
 
   /** Takes a view of the open {@code logs}. */
   LogVerifier(StoreContext context, Collection<DiskChannelLog> logs) {
@@ -46,19 +51,28 @@ final class LogVerifier {
   }
 
   private void startNextCheck() {
-    while (!isCheckRunning
-        && (!urgentLogs.isEmpty() || (remainingBytes > 0 && !waitingLogs.isEmpty()))) {
-      DiskChannelLog log =
-          urgentLogs.isEmpty() ? waitingLogs.remove() : urgentLogs.iterator().next();
-      urgentLogs.remove(log);
-      long checkedBytes = log.getOpenLog().startDueCheck(this::finishCheck);
-      isCheckRunning = checkedBytes > 0;
-      remainingBytes -= checkedBytes;
+    for (DiskChannelLog log : new ArrayList<>(urgentLogs)) {
+      if (runningLogs.size() < MAX_RUNNING_CHECK_COUNT
+          && !runningLogs.contains(log)
+          && urgentLogs.remove(log)) {
+        startCheck(log);
+      }
+    }
+    while (runningLogs.isEmpty() && remainingBytes > 0 && !waitingLogs.isEmpty()) {
+      startCheck(waitingLogs.remove());
     }
   }
 
-  private void finishCheck() {
-    isCheckRunning = false;
+  private void startCheck(DiskChannelLog log) {
+    long checkedBytes = log.getOpenLog().startDueCheck(() -> finishCheck(log));
+    remainingBytes -= checkedBytes;
+    if (checkedBytes > 0) {
+      runningLogs.add(log);
+    }
+  }
+
+  private void finishCheck(DiskChannelLog log) {
+    runningLogs.remove(log);
     startNextCheck();
   }
 }

@@ -68,8 +68,10 @@ final class OpenLog implements Closeable {
   private final long openingEndPosition;
   private boolean isEndCheckRunning;
 
-  /** The ticks since an acknowledgement first waited for the opening check, or -1. */
-  private long checkWaitTickCount = -1;
+  /** The consecutive ticks in which an acknowledgement has waited for the opening check. */
+  private long checkWaitTickCount;
+
+  private boolean isCheckRequested;
 
   /** Whether a failed pruning step is repeated when the opening check has ended. */
   private boolean isPruningDeferred;
@@ -385,12 +387,14 @@ final class OpenLog implements Closeable {
 
   /** Returns whether the opening check is pending. */
   boolean requestOpeningCheck() {
-    checkWaitTickCount = Math.max(0, checkWaitTickCount);
+    isCheckRequested = true;
     return checkSchedule.isOpeningCheckPending();
   }
 
   private void reportSlowOpeningCheck() {
-    if (checkWaitTickCount >= 0 && ++checkWaitTickCount % SLOW_CHECK_TICK_COUNT == 0) {
+    checkWaitTickCount = isCheckRequested ? checkWaitTickCount + 1 : 0;
+    isCheckRequested = false;
+    if (checkWaitTickCount > 0 && checkWaitTickCount % SLOW_CHECK_TICK_COUNT == 0) {
       context.reportFailure(
           "acknowledge posts yet",
           directory.getPath(),

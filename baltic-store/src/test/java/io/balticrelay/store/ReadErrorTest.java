@@ -6,11 +6,13 @@ import static io.balticrelay.store.TestStore.CHANNEL;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.port.ReadStatus;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -173,6 +175,51 @@ class ReadErrorTest extends SmallStoreFixture {
     assertThat(store.store.requestOpeningCheck(CHANNEL)).isTrue();
     store.advanceTime(60);
     assertThat(store.store.requestOpeningCheck(CHANNEL)).isFalse();
+  }
+
+  @Test
+  void reportsSlowOpeningCheckOnlyWhileItIsRequested() throws IOException {
+    store.appendSingly(feed);
+    store.restartStore();
+    store.getLog();
+    store.store.requestOpeningCheck(CHANNEL);
+
+    for (int index = 0; index < 60; index++) {
+      store.store.runMaintenance();
+    }
+    assertThat(store.failures).isEmpty();
+
+    for (int index = 0; index < 30; index++) {
+      store.store.requestOpeningCheck(CHANNEL);
+      store.store.runMaintenance();
+    }
+    assertThat(store.failures).hasSize(1);
+  }
+
+  @Test
+  void slowReadDelaysNoOpeningCheckOfAnotherLog() throws IOException {
+    ChannelId other = new ChannelId(8);
+    store.store.openLog(other).appendRange(TestMessage.toRange(feed.subList(0, 1)));
+    store.appendSingly(feed);
+    store.restartStore();
+    store.getLog();
+    store.store.openLog(other);
+    store.runTasks();
+    List<Boolean> pendingResults = new ArrayList<>();
+    // The rest of the store runs inside the first read, which therefore has not returned.
+    store.disk.isUnreadable =
+        path -> {
+          store.disk.isUnreadable = unused -> false;
+          pendingResults.add(store.store.requestOpeningCheck(other));
+          store.runTasks();
+          pendingResults.add(store.store.requestOpeningCheck(other));
+          return false;
+        };
+
+    store.store.requestOpeningCheck(CHANNEL);
+    store.runTasks();
+
+    assertThat(pendingResults).containsExactly(true, false);
   }
 
   @Test
@@ -455,6 +502,7 @@ class ReadErrorTest extends SmallStoreFixture {
   void sizeOfClosedLogIncludesRenamedSegment() throws IOException {
     failFirstRecord(0);
     openLogAfterTimeout();
+    assertThat(store.store.getLogBytes(CHANNEL)).as("the size while open").isPositive();
     store.close();
     store.openStore();
 
