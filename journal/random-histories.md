@@ -131,6 +131,16 @@ were steps already. On 250fb076, 589 of the first 600 passed, with only the firs
 | 1000000001343, 1000000001528, on 6207c05c | A wrong order in a forked feed, and pruned content on disk. Not traced. |
 | 1000000001493 | The test hangs at a close: on its only thread, one worker task waits for a log that another is to load. |
 
+On 19cfc1c1, 295 of 300 further seeds passed. The other five are not traced to a cause:
+
+| Seed | Result |
+| --- | --- |
+| 1000000002017 | A wrong order after pruning, with a wrong clock. |
+| 1000000002033 | A follower loses its store, sets `since` and removes it. It is `current` without a saved post. |
+| 1000000002141 | A damaged message is not repaired. |
+| 1000000002190 | After a kill, a post during a read error overtakes the author's last post in another channel. |
+| 1000000002231 | A restored author's post stays unsaved. |
+
 The model excuses four effects of damage. The `.index` of a damaged segment is never deleted, because offsets then change even days after the repair.
 A repaired message may outlast its pruning on disk, since its copy starts a new period. A later process may report the damaged bytes again.
 A repair ends `behind` without a new message. Read errors reach only the channels' directories.

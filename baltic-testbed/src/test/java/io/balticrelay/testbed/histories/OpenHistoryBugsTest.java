@@ -16,6 +16,11 @@ class OpenHistoryBugsTest {
 
   @ParameterizedTest(name = "seed {0}: {1}")
   @CsvSource({
+    "1000000002017, order",
+    "1000000002033, false_caught_up",
+    "1000000002141, deleted",
+    "1000000002190, device_order",
+    "1000000002231, unsaved",
     "5121, duplicate",
     "8200351, order",
     "9200159, order",
