@@ -9,8 +9,11 @@ the resulting congestion also changed the member's distance and route in every c
 a peer that is no farther from the root gets the counters from another neighbor. The directories' beacons are always sent. A member with that many
 scopes stays the last resort for routes for the ten minutes in which an overload already keeps it from being a root. The format is unchanged.
 
+A tester, a model, then showed the same with a slow downlink (`network/many_channels_slow_downlink`). Members therefore also filter towards a phone,
+and towards a peer that has reported congestion on that link.
+
 **Cost.** Such a member forwards less for ten minutes after an overload. A peer that loses its next hop gets counters only after it has reported a longer distance.
 
-**Limit.** A slow member that is a peer's only route to the roots still sends it every beacon.
+**Limit.** A slow member that is a peer's only route to the roots still sends it every beacon, and a slow member gets them all from each neighbor that is nearer to the root.
 
 **Test.** `ManyChannelsTest`. On real processes the script's exchange takes 23 s (one run).

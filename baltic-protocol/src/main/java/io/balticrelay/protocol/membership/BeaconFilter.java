@@ -8,17 +8,20 @@ import java.util.Map;
 
 /**
  * Shortens the heartbeats of one link whose ends share many channels, since those could fill a slow
- * uplink. A peer that is no farther from a channel's root has a route without this member. It gets
- * that channel's beacon only after a change other than the counter's, and no certificate.
+ * access link. A peer that is no farther from a channel's root has a route without this member. It
+ * gets that channel's beacon only after a change other than the counter's, and no certificate.
  */
 final class BeaconFilter {
   private record Route(long anchor, int distance, boolean isDiscoveryComplete) {}
 
   private final Map<ChannelId, Route> sentRoutes = new HashMap<>(0);
+  private boolean mayPeerBeSlow;
 
   /** Returns those of {@code beacons} that the peer of {@code link} needs. */
   List<Beacon> selectBeacons(List<Beacon> beacons, ActiveLink link, RootElection election) {
-    if (beacons.size() <= Scopes.MANY_SCOPE_COUNT || !election.mayHaveSlowUplink()) {
+    mayPeerBeSlow |= !link.getDescriptor().isLaptop() || link.isCongested();
+    if (beacons.size() <= Scopes.MANY_SCOPE_COUNT
+        || !(election.mayHaveSlowUplink() || mayPeerBeSlow)) {
       sentRoutes.clear();
       return beacons;
     }

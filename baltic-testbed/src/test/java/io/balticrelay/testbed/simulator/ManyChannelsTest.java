@@ -17,7 +17,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Members that share more channels than a slow uplink can send beacons for. */
 class ManyChannelsTest {
@@ -28,15 +28,20 @@ class ManyChannelsTest {
   }
 
   @ParameterizedTest
-  @EnumSource(DeviceClass.class)
-  void memberWith512ChannelsSavesAPostOver250KbitPerSecond(DeviceClass deviceClass) {
+  @CsvSource({"PHONE, 4", "LAPTOP, 4", "PHONE, 0.25"})
+  void memberWith512ChannelsSavesAPostOver250KbitPerSecond(
+      DeviceClass deviceClass, double downMbitPerSecond) {
     String[] channels = listChannels(512);
     Scenario scenario = new Scenario("many channels", 1, 130);
     scenario.addLaptop(NatType.PUBLIC, channels);
     List<Integer> laptops = addLaptops(scenario, 3, channels);
     int member =
         scenario.addDevice(
-            deviceClass, NatType.CONE, new AccessLink(4, 0.25, 40, 0), false, channels);
+            deviceClass,
+            NatType.CONE,
+            new AccessLink(downMbitPerSecond, 0.25, 40, 0),
+            false,
+            channels);
     scenario.addHistory(CREW, laptops, 2);
     scenario.addOnline(1, member, Event.Disk.INTACT);
     scenario.addPost(5, member, CREW, 100);
