@@ -176,10 +176,11 @@ public final class AntiEntropy implements ListingQueue.Host {
     if (previous == null || previous.statementHash() != status.statementHash()) {
       boolean isEqual = status.statementHash() == getStatementHash();
       state.statementExchange.setMatched(isEqual);
+      state.needsStatementComparison = !isEqual;
       if (isEqual) {
         state.statementExchange.onCompared();
       } else {
-        state.statementExchange.startComparison();
+        state.compareStatementsIfAllowed();
       }
     }
     listings.advanceQueue();
@@ -210,6 +211,7 @@ public final class AntiEntropy implements ListingQueue.Host {
     for (PeerState state : peers.values()) {
       state.checkHashes();
       state.heads.startComparisonIfDue();
+      state.compareStatementsIfAllowed();
       state.statementExchange.startComparisonIfDue();
     }
   }
@@ -249,6 +251,11 @@ public final class AntiEntropy implements ListingQueue.Host {
     @Nullable StatusFrame sentStatus;
     long statusSentMillis;
 
+    /** Whether the peer has reported other statements, and their comparison is yet to start. */
+    boolean needsStatementComparison;
+
+    private final StatementPacer statementPacer = new StatementPacer();
+
     PeerState(ChannelPeer peer) {
       this.peer = peer;
       heads =
@@ -268,6 +275,17 @@ public final class AntiEntropy implements ListingQueue.Host {
         sentStatus = status;
         statusSentMillis = context.getTimeMillis();
         peer.sendFrame(status);
+      }
+    }
+
+    /** Nothing delays a private channel's statements, since they may remove a member. */
+    void compareStatementsIfAllowed() {
+      if (needsStatementComparison
+          && (statements.hasPrivateStatements()
+              || statementPacer.tryAcquire(
+                  statements.summarizeItems(0, -1).count(), context.getTimeMillis()))) {
+        needsStatementComparison = false;
+        statementExchange.startComparison();
       }
     }
 

@@ -140,6 +140,10 @@ public final class StatementSet implements ReconciledSet<Statement> {
     }
   }
 
+  boolean hasPrivateStatements() {
+    return usages.keySet().stream().anyMatch(key -> key.category != Category.GENERAL);
+  }
+
   void setCheckQueue(RosterCheckQueue checkQueue) {
     this.checkQueue = checkQueue;
   }

@@ -8,9 +8,13 @@ import static io.balticrelay.testbed.simulator.Simulations.getCrewStatus;
 import static io.balticrelay.testbed.simulator.Simulations.runUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.balticrelay.protocol.FrameCodec;
 import io.balticrelay.protocol.overlay.NatType;
+import io.balticrelay.protocol.reconciliation.SetStepFrame;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -43,6 +47,33 @@ class ProcessorShortageTest {
         assertThat(getCrewStatus(simulation, index).messageCount())
             .isGreaterThan(29 * POSTS_PER_SECOND);
       }
+      finishCleanly(simulation);
+    }
+  }
+
+  /** Each second post names an unsaved one, whose saving then changes a statement. */
+  @Test
+  void comparisonsOfStatementsLeaveASlowUplinkFreeForTheBacklog() {
+    Scenario scenario = new Scenario("statements", 1, 40);
+    scenario.addLaptop(NatType.PUBLIC, CREW, "other");
+    List<Integer> laptops = addLaptops(scenario, 20, CREW, "other");
+    scenario.addPosts(0, 35, 5, laptops, CREW);
+    scenario.addPosts(0.001, 35, 5, laptops, "other");
+    try (Simulation simulation = createSimulation(scenario)) {
+      runUntil(simulation, 15);
+      long[] sentBytes = new long[simulation.getDevices().size()];
+      simulation.setInterceptor(
+          (sender, receiver, frame) -> {
+            if (frame instanceof SetStepFrame.Statements) {
+              sentBytes[sender] += FrameCodec.getEncodedSize(frame);
+            }
+            return 0;
+          });
+      runUntil(simulation, 35);
+
+      assertThat(Arrays.stream(sentBytes).max().orElseThrow() / 20)
+          .as("the bytes per second of the busiest member; half of 500 kbit/s is allowed")
+          .isLessThan(31_250);
       finishCleanly(simulation);
     }
   }
