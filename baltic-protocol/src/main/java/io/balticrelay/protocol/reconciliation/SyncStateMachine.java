@@ -6,6 +6,7 @@ import io.balticrelay.protocol.channel.HolderScopes;
 import io.balticrelay.protocol.channel.NodeContext;
 import io.balticrelay.protocol.channel.SyncState;
 import io.balticrelay.protocol.message.FeedPosition;
+import io.balticrelay.protocol.message.MessageHeader;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.Set;
@@ -145,9 +146,17 @@ final class SyncStateMachine {
     verifiedSources.add(incoming.sender());
 
     if (incoming.origin() == IncomingRange.Origin.CATCH_UP
-        && incoming.sender().isExpectingBacklog()) {
+        && incoming.sender().isExpectingBacklog()
+        && (incoming.sender().getSyncState() == SyncState.BEHIND || !isRecent(incoming))) {
       seedDeadlineMillis = UNSET;
     }
+  }
+
+  /** Members without a seed also fetch live messages from each other, which never end. */
+  private boolean isRecent(IncomingRange incoming) {
+    MessageHeader header = incoming.getRange().posts().get(0).header();
+    long nowMillis = context.getScheduler().getWallTimeMillis();
+    return header != null && Math.abs(nowMillis - header.timestampMillis()) < MAX_LAG_MILLIS;
   }
 
   /** Reports a closed {@code peer}, which alone had offered {@code messageCount} messages. */

@@ -78,6 +78,24 @@ class ProcessorShortageTest {
     }
   }
 
+  /** The pause ends every claim, so that no member has a seed. */
+  @Test
+  void membersWithoutASeedBecomeCaughtUpUnderLiveTraffic() {
+    Scenario scenario = new Scenario("no seed", 1, 70);
+    scenario.addLaptop(NatType.PUBLIC, CREW);
+    List<Integer> laptops = addLaptops(scenario, 15, CREW);
+    scenario.addPosts(0, 65, 200, laptops, CREW);
+    try (Simulation simulation = createSimulation(scenario)) {
+      runUntil(simulation, 2);
+      simulation.getDevices().forEach(device -> device.stallProcess(10_000_000));
+      runUntil(simulation, 42);
+
+      for (int laptop : laptops) {
+        assertThat(getCrewStatus(simulation, laptop).isCaughtUp()).as("d%d", laptop).isTrue();
+      }
+    }
+  }
+
   /** Lets each process run for 5 to 25 ms between stalls of exponentially distributed length. */
   private static void stallAllProcesses(
       Simulation simulation, long fromMillis, long toMillis, Random random) {
