@@ -193,11 +193,13 @@ final class CopyTracker {
     }
     context.getOverlay().retainLink(peer.getLink().getNeighbor());
     if (required.isEmpty()) {
-      // The log has only statements and floors, and an acknowledgement needs a position.
+      // The log has only statements and floors. A paused peer may be retiring, so it is asked.
       if (peer.isHolder() && hasSameStatements(peer) && hasFloors(peer)) {
         holders.add(peer.getId());
+        return;
+      } else if (hasFloorEnds()) {
+        return;
       }
-      return;
     }
     List<FeedPosition> positions =
         unacknowledgedHeads.computeIfAbsent(peer, unused -> new LinkedHashSet<>(required)).stream()
@@ -240,7 +242,8 @@ final class CopyTracker {
     Set<FeedPosition> remaining = unacknowledgedHeads.get(peer);
     if (remaining != null && acknowledgement.holder().getMemberId().equals(peer.getId())) {
       acknowledgement.positions().forEach(remaining::remove);
-      if (remaining.isEmpty()) {
+      boolean hasHeads = heads != null && !heads.isEmpty();
+      if (remaining.isEmpty() && (hasHeads || acknowledgement.positions().isEmpty())) {
         unacknowledgedHeads.remove(peer);
         holders.add(peer.getId());
       }

@@ -77,6 +77,10 @@ final class ReplicaAcknowledger {
       deferredRequests.put(peer, request);
       return;
     }
+    if (request.positions().isEmpty() && !required.isEmpty()) {
+      acknowledgeStatements(peer);
+      return;
+    }
     List<FeedPosition> stored = new ArrayList<>();
     FeedPosition lastMissing = null;
     for (FeedPosition position : request.positions()) {
@@ -160,6 +164,24 @@ final class ReplicaAcknowledger {
     awaitedPositions.remove(peer);
     deferredRequests.remove(peer);
     uncheckedPositions.remove(peer);
+  }
+
+  /** An acknowledgement without positions confirms the statements of a log without messages. */
+  private void acknowledgeStatements(ChannelPeer peer) {
+    context
+        .getStore()
+        .syncWrites(
+            channel.getId(),
+            failure -> {
+              if (failure == null
+                  && peer.isOpen()
+                  && !peer.getLink().isLiveLaneFull()
+                  && !context.isRetiring()) {
+                peer.sendFrame(
+                    Acknowledgement.signPositions(
+                        context.getAuthenticator(), channel.getId(), List.of()));
+              }
+            });
   }
 
   private void acknowledgeAfterSync(ChannelPeer peer, List<FeedPosition> positions) {

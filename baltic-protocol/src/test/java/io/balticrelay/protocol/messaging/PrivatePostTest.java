@@ -3,6 +3,7 @@ package io.balticrelay.protocol.messaging;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.balticrelay.protocol.channel.FetchPriority;
 import io.balticrelay.protocol.channel.PrivacyPolicy;
 import io.balticrelay.protocol.channel.SharedQuota;
 import io.balticrelay.protocol.identity.ChannelId;
@@ -184,6 +185,22 @@ class PrivatePostTest {
     fleet.advanceTime(30_000);
 
     assertThat(author.getHolders(postId)).hasSize(3);
+  }
+
+  @Test
+  void pausedPeerAcknowledgesStatementsOfRetiringDeviceUnlessItRetires() {
+    List<FakeDevice> members = fleet.addMesh(4);
+    addStatement(members.get(0), CHANNEL, REMOVAL_KIND, 0, 1);
+    members.get(1).service.setPriority(CHANNEL, FetchPriority.PAUSED);
+    fleet.advanceTime(10_000);
+
+    members.get(0).service.startRetirement();
+    fleet.advanceTime(30_000);
+    assertThat(members.get(0).service.listUnconfirmedLogs()).isEmpty();
+
+    members.get(2).service.startRetirement();
+    fleet.advanceTime(30_000);
+    assertThat(members.get(2).service.listUnconfirmedLogs()).containsExactly(CHANNEL);
   }
 
   /** Lets a comparison finish without the delivery of a statement. */
