@@ -140,7 +140,7 @@ final class FloorServer {
 
   /** Passes {@link FloorResponse.Answer#isExpired} of a held message to {@code callback}. */
   private void checkExpiry(FeedPosition position, long clock, Consumer<Boolean> callback) {
-    long periodMillis = proof.getCurrentPeriodMillis();
+    long periodMillis = proof.getShortestPeriodMillis();
     if (clock > 0 || periodMillis == 0) {
       callback.accept(false);
       return;

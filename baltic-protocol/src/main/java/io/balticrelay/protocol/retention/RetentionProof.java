@@ -77,9 +77,9 @@ final class RetentionProof {
     return true;
   }
 
-  /** Returns the period of the current policy, or 0 if retention is off. */
-  long getCurrentPeriodMillis() {
-    return current == null ? 0 : current.getPeriodMillis();
+  /** Returns the shortest period of any policy, or 0 if retention is now off. */
+  long getShortestPeriodMillis() {
+    return current == null || current.dayCount() == 0 ? 0 : getPeriodMillis(shortest);
   }
 
   /** Returns whether devices may have pruned messages that the current policy keeps. */

@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a device serves, acknowledges, fetches and claims, by the reason of each floor. */
@@ -656,8 +657,9 @@ class FloorReasonTest extends RetentionFleet {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void fetchesUntimedHistoryAfterSuccessorsOnlyIfUnexpiredOnHolder(boolean isExpired) {
+  @CsvSource({"false, false", "true, false", "true, true"})
+  void fetchesUntimedHistoryAfterSuccessorsOnlyIfUnexpiredOnHolder(
+      boolean isExpired, boolean isPeriodExtended) {
     List<VerifiedRange> untimed = fleet.extendFeed(author.authenticator, null, 3, 10);
     FakeDevice lateHolder = addLinkedPhone();
     setRetention(1, 7);
@@ -673,6 +675,11 @@ class FloorReasonTest extends RetentionFleet {
     fleet.advanceTime(20_000);
     assertThat(phone.getLog().getMessageCount()).isEqualTo(2);
     FakeFleet.storeRanges(isExpired ? List.of() : List.of(lateHolder), untimed);
+    if (isPeriodExtended) {
+      phone.disconnect();
+      fleet.linkDevices(lateHolder, author);
+      setRetention(2, 30);
+    }
 
     fleet.linkDevices(phone, lateHolder);
     fleet.advanceTime(10_000);
