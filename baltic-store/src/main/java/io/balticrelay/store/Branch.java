@@ -215,6 +215,11 @@ final class Branch {
     return isAfterGap && hasOpenFloor() && isEmpty();
   }
 
+  /** Like {@link #isGapPending}, but also once messages without offsets have reached the floor. */
+  boolean isPrunedGapPending() {
+    return isAfterGap && isEmpty() && originReason == FeedFloor.Reason.PRUNED;
+  }
+
   /** Returns an upper bound on the timestamps of the pruned messages, or of the floor. */
   long getFloorTimestamp() {
     return floorTimestamp >= 0 ? floorTimestamp : isPruned() ? maxTimestamp : floorClock;

@@ -204,6 +204,13 @@ final class ChannelIndex {
   synchronized boolean isLeadingGap(Extent extent) throws IOException {
     Feed feed = getFeed(new MemberId(extent.getAuthor()));
     Branch branch = feed.getBranches().get(extent.getBranch());
+    if (extent.getCount() > 0
+        && extent.getFirstSequence() > branch.getFirstSequence()
+        && feed.getBranches().stream()
+            .anyMatch(
+                other -> other.isPrunedGapPending() && other.getParent() == branch.getIndex())) {
+      return false; // A result of passesUndeliveredFloor.
+    }
     // A gap before a message of a later branch also covers the gaps within other feeds.
     boolean isFirstBranch =
         branch.getIndex() == 0
@@ -222,8 +229,10 @@ final class ChannelIndex {
   }
 
   /** Returns whether readers must be told of a gap before {@code header}. One covers all floors. */
-  synchronized boolean needsGap(Feed feed, RecordHeader header) {
-    if (header.previousBranch() == Placement.NO_BRANCH) {
+  synchronized boolean needsGap(Feed feed, RecordHeader header) throws IOException {
+    if (passesUndeliveredFloor(feed, header)) {
+      return true;
+    } else if (header.previousBranch() == Placement.NO_BRANCH) {
       return false;
     }
     Branch previous = feed.getBranches().get(header.previousBranch());
@@ -232,6 +241,30 @@ final class ChannelIndex {
             >= (previous.getIndex() > 0 || feed.hadMessagesBelow(previous, end.position())
                 ? lastInnerGapPosition
                 : lastGapPosition);
+  }
+
+  /**
+   * Returns whether {@code header} has the successor of a pruned floor that is stored without an
+   * offset.
+   */
+  private boolean passesUndeliveredFloor(Feed feed, RecordHeader header) throws IOException {
+    for (Branch branch : feed.getBranches()) {
+      long index = branch.getFirstSequence() - header.firstSequence();
+      if (!branch.isPrunedGapPending() || index < 0 || index >= header.getCount()) {
+        continue;
+      }
+      if (index > 0) {
+        int placement = header.placements()[(int) index - 1];
+        return Placement.isFloor(placement) && Placement.isRepeated(placement);
+      } else if (branch.getParent() != Placement.NO_BRANCH
+          && branch.getParent() == header.previousBranch()) {
+        long sequence = branch.getFloorSequence();
+        return feed.getBranches().get(branch.getParent()).hasSequence(sequence)
+            && !view.getExtent(feed.getAuthor().value(), branch.getParent(), sequence)
+                .isDelivered();
+      }
+    }
+    return false;
   }
 
   /** Adds a feed of the floor, before a rebuild replays the records above it. */

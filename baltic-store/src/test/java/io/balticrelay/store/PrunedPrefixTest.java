@@ -205,6 +205,21 @@ class PrunedPrefixTest extends SmallStoreFixture {
     assertThat(store.getReader().isLeadingGap(messageCount + 1L)).isEqualTo(messageCount == 0);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {8, 10})
+  void showsDeferredGapAfterPrunedMessagesHaveReachedFloor(int splitIndex) throws IOException {
+    store.appendSingly(feed.subList(0, 3));
+    store.getLog().addFloor(createPrunedFloor(10), false, true);
+    store.appendChain(feed.subList(3, splitIndex));
+    store.appendChain(feed.subList(splitIndex, 11));
+    store.appendSingly(feed.subList(11, 12));
+    store.rebuildIndex();
+
+    assertThat(listGaps()).containsExactly(4L);
+    assertThat(store.getReader().isLeadingGap(4)).isFalse();
+    assertThat(readPostIds(4)).containsExactly(11L, 12L);
+  }
+
   private FeedFloor createPrunedFloor(int sequence) {
     return feed.get(sequence - 1).toFloor().withReason(FeedFloor.Reason.PRUNED);
   }
