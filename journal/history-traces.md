@@ -11,7 +11,7 @@ seeds failed on at least one of those builds. The other 34 passed on each, so th
 | 77102561 | One peer's floor was taken, and lowered after later messages were delivered. | The cause of [9200159](bug-sole-witness-floor-order.md), whose fix 0a75293c lacks. |
 | 8200351, 95000911 | Not traced again. | Fixed [earlier](bug-undelivered-prefix-fetched-again.md), and with the [floor requests](bug-dropped-floor-request.md). |
 | 91002609 | A restored backup had three drafts, which were signed again after two later posts, when peers had pruned the originals. | No fix attempted. It fails only on 0a75293c. |
-| 12170038 | Two posts both follow floors, and the later has a clock that is 400 days behind. | No fix attempted. It fails only on c75b4b0e. |
+| 12170038 | Two posts both follow floors, and the later has a clock that is 400 days behind. | It fails only on c75b4b0e, which lacks the inherited dependencies that order such posts. |
 | 12170909 | It exceeds the limit of 120 s on 0a75293c. | Not traced. |
 
 **The model's error.** An author cannot tell lost holders from offline ones, and promise 2 lets only the messages or an operator erase evidence.

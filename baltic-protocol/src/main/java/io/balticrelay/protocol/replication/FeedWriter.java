@@ -390,7 +390,7 @@ final class FeedWriter {
     } else {
       awaitedWriters.retainAll(recovering);
     }
-    return awaitedWriters.isEmpty();
+    return awaitedWriters.isEmpty() && !publisher.isAwaitingHeadRead(channel.getId());
   }
 
   /** A batch takes one coalescing interval on an uplink whose capacity is known. */

@@ -45,6 +45,7 @@ public final class Publisher {
   private final DependencyAuditor auditor;
   private final RecoveredHeads recoveredHeads;
   private final EvidencedHeads evidencedHeads;
+  private final UnreadHeads unreadHeads;
   private final RateLimiter recruitLimiter = ReplicaPlacement.createRateLimiter();
   private final Map<ChannelId, FeedWriter> writers = new TreeMap<>();
 
@@ -65,6 +66,7 @@ public final class Publisher {
     this.unrecordedChannels = order.getUnrecordedChannels();
     this.recoveredHeads = new RecoveredHeads(context);
     this.evidencedHeads = new EvidencedHeads(context, writers);
+    this.unreadHeads = new UnreadHeads(context, writers, unrecordedChannels);
     this.auditor = new DependencyAuditor(context, writers, recoveredHeads);
   }
 
@@ -99,6 +101,7 @@ public final class Publisher {
   private void addDraft(ChannelId channel, Post post) {
     FeedWriter writer = Objects.requireNonNull(writers.get(channel));
     staleWriters.forEach(this::updateFrontier);
+    staleWriters.forEach(unreadHeads::checkFrontier);
     staleWriters.removeIf(stale -> !stale.isFrontierIncomplete());
     if (!order.hasChannel(channel)) {
       // A channel's first post names all others, so omit those that retention has emptied.
@@ -205,7 +208,15 @@ public final class Publisher {
   List<Dependency> getOmittedHeads(ChannelId channel) {
     List<Dependency> heads = recoveredHeads.getOmittedHeads(channel);
     heads.addAll(evidencedHeads.getHeads(channel));
+    unreadHeads.getHeads(channel).stream()
+        .filter(head -> !heads.contains(head))
+        .forEach(heads::add);
     return heads;
+  }
+
+  /** Returns whether a draft in {@code channel} waits to read the head of another channel. */
+  boolean isAwaitingHeadRead(ChannelId channel) {
+    return unreadHeads.isAwaitingRead(channel);
   }
 
   /**

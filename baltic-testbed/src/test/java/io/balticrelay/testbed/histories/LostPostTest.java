@@ -12,8 +12,12 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** A saved post in {@code chat} follows a post of another channel that its author has lost. */
+/**
+ * A saved post in {@code chat} follows a post of another channel from before its author's restart.
+ */
 class LostPostTest {
   private static final int DEVICE_COUNT = 6;
 
@@ -76,14 +80,17 @@ class LostPostTest {
     assertThat(reader.deliveredPosts.get(successor.index)).isTrue();
   }
 
-  @Test
-  void postDuringAReadErrorFollowsARecoveredPost() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void postDuringAReadErrorFollowsAPostOfAnEarlierProcess(boolean isStoreLost) throws IOException {
     ModelChannel jobs = new ModelChannel("jobs", null);
     followChannel(jobs);
-    postMessage(jobs);
-    world.runFor(30_000);
+    world.awaitResult(author.getNode().awaitSaved(jobs.name, postMessage(jobs).id));
+    world.runFor(50);
     author.killProcess();
-    author.replaceStore(false);
+    if (isStoreLost) {
+      author.replaceStore(false);
+    }
     author.bringOnline();
     world.runFor(30_000);
     author.isUnreadable = path -> path.toString().endsWith(".segment");

@@ -1,0 +1,92 @@
+package io.balticrelay.protocol.replication;
+
+import io.balticrelay.protocol.channel.NodeContext;
+import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.message.Dependency;
+import io.balticrelay.protocol.message.FeedPosition;
+import io.balticrelay.protocol.message.MessageHeader;
+import io.balticrelay.protocol.message.Post;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * Own heads of an earlier process that {@link PostOrder} may lack, and that were unreadable when a
+ * post was accepted. Posts in other channels are signed once they can name them, or at a timeout.
+ */
+final class UnreadHeads {
+  /** The time after which the store takes a read error for damage. */
+  private static final int TIMEOUT_MILLIS = 10_000;
+
+  private static final int RETRY_MILLIS = 250;
+
+  private final NodeContext context;
+  private final Map<ChannelId, FeedWriter> writers;
+  private final Set<ChannelId> uncheckedChannels;
+  private final Map<ChannelId, List<FeedPosition>> positionsByChannel = new TreeMap<>();
+  private final List<Dependency> readHeads = new ArrayList<>(0);
+  private long deadlineMillis;
+  private long nextReadMillis = Long.MIN_VALUE;
+
+  /** Takes a view of the open channels' {@code writers}. */
+  UnreadHeads(
+      NodeContext context,
+      Map<ChannelId, FeedWriter> writers,
+      Collection<ChannelId> unrecordedChannels) {
+    this.context = context;
+    this.writers = writers;
+    uncheckedChannels = new TreeSet<>(unrecordedChannels);
+  }
+
+  /** Takes a {@code writer} whose frontier a post has just read. */
+  void checkFrontier(FeedWriter writer) {
+    ChannelId channel = writer.getChannel().getId();
+    if (uncheckedChannels.remove(channel) && writer.isFrontierIncomplete()) {
+      positionsByChannel.put(
+          channel, new ArrayList<>(writer.getChannel().getLog().getHeads(context.getSelf())));
+      deadlineMillis = context.getTimeMillis() + TIMEOUT_MILLIS;
+    }
+  }
+
+  /** Reads the heads again, and returns whether a post in {@code channel} must wait for one. */
+  boolean isAwaitingRead(ChannelId channel) {
+    if (positionsByChannel.isEmpty()) {
+      return false;
+    }
+    if (context.getTimeMillis() >= nextReadMillis) {
+      nextReadMillis = context.getTimeMillis() + RETRY_MILLIS;
+      positionsByChannel.forEach(
+          (id, positions) ->
+              context.tryStoreOperation(
+                  () -> positions.removeIf(position -> tryReadHead(id, position))));
+      positionsByChannel.values().removeIf(List::isEmpty);
+    }
+    if (context.getTimeMillis() >= deadlineMillis) {
+      positionsByChannel.clear();
+    }
+    return !positionsByChannel.keySet().stream().allMatch(channel::equals);
+  }
+
+  private boolean tryReadHead(ChannelId channel, FeedPosition position) {
+    FeedWriter writer = writers.get(channel);
+    Post post = writer == null ? null : writer.getChannel().getLog().readPost(position);
+    if (post != null) {
+      MessageHeader header = post.header();
+      readHeads.add(
+          new Dependency(channel, position.sequence(), post.getTag())
+              .withTimestamp(header == null ? 0 : header.timestampMillis()));
+    }
+    return post != null;
+  }
+
+  /** Returns the heads of other channels than {@code channel} that have become readable. */
+  List<Dependency> getHeads(ChannelId channel) {
+    List<Dependency> heads = new ArrayList<>(readHeads);
+    heads.removeIf(head -> head.channel().equals(channel));
+    return heads;
+  }
+}
