@@ -9,8 +9,9 @@
 | `lowered_since_caught_up` | Excluded dependencies were discarded. | A lower `since` repeats the scan. |
 | `released_header_caught_up` | The scan read only the last header, which earlier releases leave incomplete. | It reads back, up to 4,096 messages of each channel. |
 | `unrecorded_after_id_skips` | Only a channel's stream recorded what it served. | History pages and accepted resumes do too. |
+| `failing_archive_caught_up` | The cached heads ended with the open channel. | Those of the last 128 closed channels stay in memory. |
 
 - **Cost.** Those reads delay `current` after a new follow. A history page opens the file of served offsets once for each message.
-- **Not covered.** Older headers beyond that limit, and offsets that only the device stream has served. `failing_archive_caught_up` is open,
-  without an attempt: a closed archive has no cached heads.
-- **Test.** `DependencyEvidenceTest`, `ResumeAfterIdTest`.
+- **Not covered.** Older headers beyond that limit, and offsets that only the device stream has served. An archive that
+  this process has never opened has no cached heads.
+- **Test.** `DependencyEvidenceTest`, `ResumeAfterIdTest`, `UnreadableHolderTest`.

@@ -3,6 +3,7 @@ package io.balticrelay.protocol.reconciliation;
 import io.balticrelay.protocol.channel.Channel;
 import io.balticrelay.protocol.channel.ChannelPeer;
 import io.balticrelay.protocol.channel.SyncState;
+import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.Credential;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.FeedPosition;
@@ -36,6 +37,7 @@ final class CachedHeads {
 
   private final Channel channel;
   private final ChannelLog log;
+  private final ClosedChannels closedChannels;
 
   /** Ranges of one message, oldest first. */
   private final Map<MemberId, MessageRange> rangesByAuthor = new LinkedHashMap<>(4);
@@ -48,9 +50,28 @@ final class CachedHeads {
 
   private boolean isClosed;
 
-  CachedHeads(Channel channel) {
+  /** Keeps the messages of closed channels, since an archive is opened only on request. */
+  static final class ClosedChannels {
+    private static final int MAX_CHANNEL_COUNT = 128;
+
+    private final Map<ChannelId, List<MessageRange>> rangesByChannel = new LinkedHashMap<>(0);
+
+    private void putRanges(ChannelId channel, List<MessageRange> ranges) {
+      rangesByChannel.put(channel, ranges);
+      if (rangesByChannel.size() > MAX_CHANNEL_COUNT) {
+        rangesByChannel.remove(rangesByChannel.keySet().iterator().next());
+      }
+    }
+  }
+
+  CachedHeads(Channel channel, ClosedChannels closedChannels) {
+    this.closedChannels = closedChannels;
     this.channel = channel;
     this.log = channel.getLog();
+    List<MessageRange> retained = closedChannels.rangesByChannel.remove(channel.getId());
+    if (retained != null) {
+      retained.forEach(range -> rangesByAuthor.put(range.author(), range));
+    }
     if (log.getMessageCount() > 0) {
       log.findNewestMessages(MAX_FEED_COUNT, this::loadMessages);
     }
@@ -125,11 +146,15 @@ final class CachedHeads {
   }
 
   private MessageRange copyMessage(MessageRange range) {
+    return copyMessage(range, findCredential(range));
+  }
+
+  private static MessageRange copyMessage(MessageRange range, @Nullable Credential credential) {
     Post post = range.posts().get(0);
     byte[] payload = new byte[post.payload().remaining()];
     post.payload().duplicate().get(payload);
     return replaceFields(
-        range, findCredential(range), new Post(post.id(), post.header(), ByteBuffer.wrap(payload)));
+        range, credential, new Post(post.id(), post.header(), ByteBuffer.wrap(payload)));
   }
 
   /** Sends the messages if a read for {@code peer} has failed, or if damage awaits its repair. */
@@ -179,5 +204,8 @@ final class CachedHeads {
 
   void close() {
     isClosed = true;
+    List<MessageRange> ranges = new ArrayList<>(rangesByAuthor.values());
+    ranges.replaceAll(range -> copyMessage(range, range.credential()));
+    closedChannels.putRanges(channel.getId(), ranges);
   }
 }

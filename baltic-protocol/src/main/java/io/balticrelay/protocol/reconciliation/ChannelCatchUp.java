@@ -94,7 +94,7 @@ public final class ChannelCatchUp {
     offerEvidence = new OfferEvidence(channel, missingFeeds, filter, evidence);
     unsyncedHeads = new UnsyncedHeads(missingFeeds, evidence);
     forgottenDamage = new ForgottenDamage(channel);
-    cachedHeads = new CachedHeads(channel);
+    cachedHeads = new CachedHeads(channel, scheduler.closedChannelHeads);
     preview = new PreviewFetcher(download, scheduler, evidence);
     state =
         new SyncStateMachine(

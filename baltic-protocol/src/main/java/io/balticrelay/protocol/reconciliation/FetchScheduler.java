@@ -28,6 +28,8 @@ public final class FetchScheduler {
   /** While the device's own link is congested, a response is late and not lost. */
   private static final int CONGESTED_TIMEOUT_FACTOR = 4;
 
+  final CachedHeads.ClosedChannels closedChannelHeads = new CachedHeads.ClosedChannels();
+
   private final NodeContext context;
   private final Map<Download, SourceTarget> downloads = new LinkedHashMap<>();
   private final Map<Link, RequestPipeline> bulkPipelines = new LinkedHashMap<>();

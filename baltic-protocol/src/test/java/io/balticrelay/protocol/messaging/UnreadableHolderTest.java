@@ -20,8 +20,15 @@ class UnreadableHolderTest {
   private final FakeDevice reader = fleet.addFollower(DeviceClass.PHONE);
 
   @ParameterizedTest
-  @CsvSource({"false, false", "true, false", "false, true", "true, true"})
-  void staysBehindUntilAnotherHolderServesTheBacklog(boolean isRestarted, boolean isDamaged) {
+  @CsvSource({
+    "false, false, false",
+    "true, false, false",
+    "false, true, false",
+    "true, true, false",
+    "false, false, true"
+  })
+  void staysBehindUntilAnotherHolderServesTheBacklog(
+      boolean isRestarted, boolean isDamaged, boolean isArchived) {
     List<VerifiedRange> feed = fleet.createFeed(MESSAGE_COUNT, 100);
     FakeFleet.storeRanges(List.of(source), feed);
     fleet.linkDevices(holder, source);
@@ -33,6 +40,11 @@ class UnreadableHolderTest {
       fleet.advanceTime(100);
     }
     FakeLog log = holder.getLog();
+    if (isArchived) {
+      holder.service.unfollowChannel(CHANNEL);
+      fleet.linkDevices(holder, fleet.addDevice(DeviceClass.PHONE));
+      fleet.advanceTime(5_000);
+    }
     log.isReadFailing = true;
     if (isDamaged) {
       log.truncateRanges(0);
