@@ -3,7 +3,8 @@
 Models found these, and none has a directed test.
 
 - Random history 9400245 (simulated) had a wrong order. It passes on c75b4b0e, 0a75293c and later; see [the traces](history-traces.md).
-- Random history 1000000063003 leaves a pruned post in a segment, and 1000000001343 broke a channel's order once, on 6207c05c.
+- Random history 1000000063003 leaves a pruned post in a later segment, probably the copy that a repair appended.
+  History 1000000001343 broke a channel's order once, on 6207c05c.
 - `audit_promises.py run --features`, seed 301: 26 `undelivered`. A private post stayed unsigned for 3 s while later open posts were
   saved, and then its author left. The cause is probably that of `access/short_connection_splits_posts`.
 - A successor added a member and was killed, and that member stayed at `awaiting_key` (one run).
