@@ -11,6 +11,7 @@
 | `unrecorded_after_id_skips` | Only a channel's stream recorded what it served. | History pages and accepted resumes do too. |
 | `failing_archive_caught_up` | The cached heads ended with the open channel. | Those of the last 128 closed channels stay in memory. |
 
+- **A regression.** A history read that outlasted `close` still wrote those files, which failed `CallbackTest` once. `close` now ends the writes.
 - **Cost.** Those reads delay `current` after a new follow. A history page opens the file of served offsets once for each message.
 - **Not covered.** Older headers beyond that limit, and offsets that only the device stream has served. An archive that
   this process has never opened has no cached heads.

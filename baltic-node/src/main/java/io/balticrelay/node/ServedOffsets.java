@@ -32,8 +32,21 @@ final class ServedOffsets {
 
   private final Map<String, Object> fileLocks = new ConcurrentHashMap<>();
 
+  private volatile boolean isClosed;
+
   ServedOffsets(Path dataDirectory) {
     directory = DeviceIdentity.getDirectory(dataDirectory).resolve("served-offsets");
+  }
+
+  /** Waits for the running writes, and prevents those of reads that outlast the node. */
+  void close() {
+    isClosed = true;
+    fileLocks.forEach(
+        (channelName, lock) -> {
+          synchronized (lock) {
+            fileLocks.remove(channelName);
+          }
+        });
   }
 
   /** Records, in memory, that an application gets {@code offset}. */
@@ -57,6 +70,9 @@ final class ServedOffsets {
 
   private void writeEntries(String channelName, long firstOffset, ByteBuffer entries) {
     synchronized (fileLocks.computeIfAbsent(channelName, unused -> new Object())) {
+      if (isClosed) {
+        return;
+      }
       try {
         if (!Files.isDirectory(directory)) {
           Files.createDirectory(directory);

@@ -197,6 +197,7 @@ final class Subscriptions {
 
   void close() {
     isClosed = true;
+    servedOffsets.close();
     BalticException reason = ProtocolCalls.createClosedException();
     byChannel.keySet().forEach(channel -> terminateChannel(channel, reason));
     deviceSubscriptions.forEach(subscription -> subscription.closeWithReason(reason));
