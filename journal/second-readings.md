@@ -399,3 +399,36 @@ These changes precede 0a75293c, and were read again:
 | `FloorTest` | As strict for the range that ends at the floor. The lower range is left to `PrunedPrefixTest`. |
 | `KeyDistributionTest` | As strict: helpers moved to a fixture, and one setup copies more statements. |
 | `ExperimentTest` | As strict as in c5910364. The third for each seed is still only an expected failure. |
+
+## From 57a7cbb5 to 364e6744
+
+Model-reviewed by a model that wrote none of these changes. A verdict is from reading, unless it gives a run.
+
+| Change | Verdict |
+| --- | --- |
+| `Application.checkState` records no backlog during a disk fault (7136bf4c) | **Refused.** The reason is a repair, but the condition also covers transient read errors, every channel, and a backlog from before the fault. A read error that erases evidence would pass, which promise 2 does not grant. Required: only a channel that this fault may have damaged. Seeds below 10^12 are unaffected. |
+| `QuietPeriod.checkSaved` runs `forget-backlog` (3f5c5e45) | **Refused, then accepted with d09a824f** (read before its merge). Promises 2 and 3 grant the wait. The first form was not counted, ignored online followers that had the post, and gave later devices 30 s more. |
+| `QuietPeriod` counts followers with `since` as holders | Stricter. |
+| The other excuses for disk faults in `Application`, `StreamReader` and `QuietPeriod.checkFiles` | Accepted. Lower seeds draw the same workloads, and reach none of them. They are not counted, and two are wider than their reasons: `isInjectedDamage` matches any segment of the device, and `checkFiles` skips every earlier post of a damaged channel. |
+| `revoked_administrator_adds_member` stops three nodes in place of disconnecting them (6823b720) | Accepted. On real processes, once each, it fails on 57a7cbb5 with the leak and passes on bc8d17d3. The earlier form had a setup error in 3 of 3 runs on builds with the fix: the administrator got no link. The cause is not traced. |
+| `revocation_splits_members` | As strict: it requires 200 and the same texts. |
+| `RetentionTest` expects a wholly pruned log to be an archive | Accepted. The old expectation caused a bug. The new one is exact, and the log must still be empty. |
+| `check_record.py` expects null for `confirmedAgeMillis` | Accepted: docs/http-api.md already said so. `device_error` gets the existing excuse for read errors, which it includes. |
+| `taskRunsBehindManyThatWaitForIt` | As strict: 101 tasks must run at once, in any order. |
+| `OfflineChannelFixture.copyStatements` completes a roster check | Accepted. Its tests cannot see a missing check; new tests in `PrivateKeyDurabilityTest` can. |
+| The setups of `WithheldKeyTest` and `PrivateKeyDurabilityTest` | As strict. Every assertion stays, and the first also asserts its precondition. |
+| `LostPostTest` kills the author 50 ms after the save, not 30 s after the post | As strict: the same assertions, and a second case. |
+| `LinkGraph`, `storage_cases.py`, `FloorNegotiatorTest`, `FloorReasonTest`, `PrunedPrefixTest`, `CommandOutcomeIT`, `.ci/run`, `open.txt` | Stricter. |
+| `aBatchThatAnyOfMissesRepeatedlyIsKept` | Stricter. It answers the requirement above. |
+| Five more seeds in `OpenHistoryBugsTest` | Accepted as open bugs. None was a passing test. |
+| All other changed tests, fixtures and scripts | As strict: added cases, or helpers and faults that are off by default. |
+
+| Document | Verdict |
+| --- | --- |
+| library.md: pass `anyOf` the read, and not a stage | **Refused as a fix.** `anyOf(stage, timer)` still skips a batch, and the README's row on stages is gone. It needs a known issue and an expected failure. |
+| private-channels.md: a carrier can match an alias to the channel id | **Refused as a fix.** It withdraws a promise, and needs the same. |
+| private-channels.md: a replaced administrator grants keys among devices that have missed that | **Refused as a fix.** It qualifies "can add nobody", and needs the same. The limit on a revoked administrator is narrower than before. |
+| `id()` may block; throttling is not detected behind a saturated relay; `since` adds no floor from 64 branches, not 128; no preview of a small backlog through a slow relay (0391c3f7, read before its merge) | Weaker, and accepted: the first corrects the text, and the others are costs of fixes. None loses data. |
+
+No new test was found that fails by timing alone. `taskDoesNotWaitUntilEveryEarlierBlockingTaskHasAThread` would need a stall of about 7 s.
+Ten changed or new test classes of `baltic-node`, which use real threads, passed 3 of 3 runs on bc8d17d3.
