@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -98,6 +99,38 @@ public final class StageReads {
           receivedOffsets.addAll(decodeMessages((List<Message>) batch));
         }
       }
+      case "composeOnExecutor" ->
+          storeResult(
+              read.thenCompose(
+                  batch -> CompletableFuture.supplyAsync(() -> decodeMessages(batch), executor)));
+      case "runAfterEither" -> {
+        CompletableFuture<Void> stored = read.thenCompose(this::storeMessagesAsync);
+        CompletableFuture<Void> shutdown = new CompletableFuture<>();
+        (ClientSupport.IS_CONTROL ? stored : stored.runAfterEither(shutdown, () -> {})).get();
+      }
+      case "applyThenComplete" -> {
+        CompletableFuture<List<Long>> stage = read.thenApply(StageReads::decodeMessages);
+        try {
+          storeResult(stage);
+        } catch (TimeoutException e) {
+          CountDownLatch storedLatch = new CountDownLatch(1);
+          stage.whenComplete(
+              (offsets, failure) -> {
+                receivedOffsets.addAll(offsets);
+                storedLatch.countDown();
+              });
+          storedLatch.await();
+        }
+      }
+      case "stageInAnyOf" -> {
+        CompletableFuture<List<Long>> stage = read.thenApply(StageReads::decodeMessages);
+        try {
+          storeResult(stage);
+        } catch (TimeoutException e) {
+          Object offsets = CompletableFuture.anyOf(new CompletableFuture<>(), stage).get();
+          receivedOffsets.addAll((List<Long>) offsets);
+        }
+      }
       default -> throw new IllegalArgumentException("unknown case " + caseName);
     }
   }
@@ -105,6 +138,11 @@ public final class StageReads {
   private void storeResult(CompletableFuture<List<Long>> stage)
       throws InterruptedException, ExecutionException, TimeoutException {
     receivedOffsets.addAll(stage.get(TIMEOUT_MILLIS, MILLISECONDS));
+  }
+
+  private CompletableFuture<Void> storeMessagesAsync(List<Message> messages) {
+    List<Long> offsets = decodeMessages(messages);
+    return CompletableFuture.runAsync(() -> storeOffsetsSlowly(offsets), executor);
   }
 
   private void storeOffsetsSlowly(List<Long> offsets) {
