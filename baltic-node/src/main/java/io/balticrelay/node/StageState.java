@@ -55,6 +55,7 @@ final class StageState {
   StageState addChild(Kind childKind, boolean isEither) {
     StageState child = new StageState(this, childKind, !isEither);
     children.add(child);
+    isTimedOut = false; // The application waits again, through the child.
     return child;
   }
 

@@ -59,6 +59,19 @@ class TaggedFuture<T> extends CompletableFuture<T> {
             state.runCallback(true, () -> function.apply(value, failure));
   }
 
+  private Runnable wrapAction(@Nullable StageState state, Runnable action) {
+    Objects.requireNonNull(action);
+    return state == null
+        ? action
+        : () ->
+            state.runCallback(
+                isDone(),
+                () -> {
+                  action.run();
+                  return action;
+                });
+  }
+
   private Consumer<? super T> wrapConsumer(@Nullable StageState state, Consumer<? super T> action) {
     Objects.requireNonNull(action);
     return state == null
@@ -188,18 +201,21 @@ class TaggedFuture<T> extends CompletableFuture<T> {
 
   @Override
   public CompletableFuture<Void> runAfterEither(CompletionStage<?> other, Runnable action) {
-    return addEitherStage(Kind.OTHER, state -> super.runAfterEither(other, action));
+    return addEitherStage(
+        Kind.OTHER, state -> super.runAfterEither(other, wrapAction(state, action)));
   }
 
   @Override
   public CompletableFuture<Void> runAfterEitherAsync(CompletionStage<?> other, Runnable action) {
-    return addEitherStage(Kind.OTHER, state -> super.runAfterEitherAsync(other, action));
+    return addEitherStage(
+        Kind.OTHER, state -> super.runAfterEitherAsync(other, wrapAction(state, action)));
   }
 
   @Override
   public CompletableFuture<Void> runAfterEitherAsync(
       CompletionStage<?> other, Runnable action, Executor executor) {
-    return addEitherStage(Kind.OTHER, state -> super.runAfterEitherAsync(other, action, executor));
+    return addEitherStage(
+        Kind.OTHER, state -> super.runAfterEitherAsync(other, wrapAction(state, action), executor));
   }
 
   private interface StageFactory<U> {

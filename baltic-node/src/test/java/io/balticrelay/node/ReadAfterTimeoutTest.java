@@ -276,6 +276,31 @@ class ReadAfterTimeoutTest {
   }
 
   @Test
+  void aFunctionThatPrecedesRunAfterEitherTakesItsBatch() {
+    CompletableFuture<Void> either =
+        firstRead
+            .thenApply(TestDeployment::decodePayloads)
+            .runAfterEither(new CompletableFuture<>(), () -> {});
+    saveText("first");
+    awaitResult(either);
+    saveText("second");
+
+    assertThat(readTexts()).containsExactly("second");
+  }
+
+  @Test
+  void aCallbackThatIsAddedAfterATimeoutTakesTheBatch() {
+    CompletableFuture<List<String>> texts = firstRead.thenApply(TestDeployment::decodePayloads);
+    assertTimesOut(texts);
+    CompletableFuture<List<String>> callback = texts.whenComplete((result, failure) -> {});
+    saveText("first");
+    waitUntil(callback::isDone);
+    saveText("second");
+
+    assertThat(readTexts()).containsExactly("second");
+  }
+
+  @Test
   void aResultThatIsRetrievedAfterATimeoutIsNotRepeated() {
     CompletableFuture<List<String>> texts = firstRead.thenApply(TestDeployment::decodePayloads);
     assertTimesOut(texts);

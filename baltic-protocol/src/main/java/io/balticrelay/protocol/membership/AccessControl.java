@@ -29,8 +29,8 @@ final class AccessControl {
   private final ExpiringSet<MemberId> rejectedMembers;
   private @Nullable RevocationExchange exchange;
 
-  /** The summary of the set when it gained the revocation of this device. */
-  private @Nullable SetSummary ownRevocationSummary;
+  /** Whether the last call of {@link #applyRevocation} has named this device. */
+  private boolean isOwnRevocationLast;
 
   private boolean hasReceivedNotice;
 
@@ -57,15 +57,15 @@ final class AccessControl {
 
   private void onNotice(Session sender, RevocationNotice notice) {
     onRevocations(sender, List.of(notice.revocation()));
-    hasReceivedNotice = ownRevocationSummary != null;
+    hasReceivedNotice = isRevoked(self.getDescriptor().id());
   }
 
   /**
-   * Returns whether this device's latest revocation is its own, and a peer has returned that one.
-   * Such a peer closes the link instead of reporting its set.
+   * Returns whether the last applied revocation is this device's own, and a peer has returned that
+   * one. Such a peer closes the link instead of reporting its set.
    */
   boolean isOwnRevocationConfirmed() {
-    return hasReceivedNotice && revocations.getSummary().equals(ownRevocationSummary);
+    return hasReceivedNotice && isOwnRevocationLast;
   }
 
   RevocationExchange getExchange() {
@@ -100,6 +100,7 @@ final class AccessControl {
 
   void applyRevocation(Revocation revocation) {
     onMembersRevoked(revocations.addRevocations(List.of(revocation)));
+    isOwnRevocationLast = revocation.member().equals(self.getDescriptor().id());
   }
 
   void onRevocations(Session sender, List<Revocation> received) {
@@ -124,9 +125,6 @@ final class AccessControl {
       }
     }
     PeerDescriptor own = self.getDescriptor();
-    if (members.contains(own.id())) {
-      ownRevocationSummary = revocations.getSummary();
-    }
     sessions.publishDescriptor(
         new PeerDescriptor(
             own.id(), own.deviceClass(), own.natType(), own.channels(), revocations.getSummary()));

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -68,6 +69,23 @@ class SpreadConfirmationTest {
     world.awaitResult(node.applyRevocation(world.authority.revokeDevice(world.devices.get(0).id)));
 
     assertThat(world.awaitResult(node.confirmRevocations())).isEqualTo(isWorking);
+  }
+
+  @Test
+  void revokedDeviceConfirmsNoOtherRevocation() {
+    var revocation = world.authority.revokeDevice(world.devices.get(3).id);
+    BalticNode revoked = world.devices.get(2).getNode();
+    world.awaitResult(revoked.disconnect());
+    world.awaitResult(revoked.applyRevocation(revocation));
+    world.awaitResult(node.applyRevocation(world.authority.revokeDevice(world.devices.get(2).id)));
+    world.runFor(5_000);
+    world.awaitResult(revoked.connect());
+    world.runFor(10_000);
+
+    world.awaitResult(revoked.applyRevocation(revocation));
+
+    assertThat(world.awaitResult(revoked.getStatus()).isRevoked()).isTrue();
+    assertThat(world.awaitResult(revoked.confirmRevocations())).isFalse();
   }
 
   @ParameterizedTest
