@@ -33,6 +33,9 @@ final class QuietPeriod {
   /** The pages of each online device that follows a channel, at the deadline. */
   private final Map<List<Object>, PageCheck> pages = new HashMap<>();
 
+  /** The unsaved posts whose authors wait for an unreachable predecessor. */
+  private final List<ModelPost> blockedPosts = new ArrayList<>();
+
   QuietPeriod(World world, List<Device> onlineDevices) {
     this.world = world;
     this.onlineDevices = onlineDevices;
@@ -64,6 +67,7 @@ final class QuietPeriod {
       checkFiles(device, statuses.get(device));
     }
     recordAnnouncedMembers();
+    checkBlockedPosts();
   }
 
   private NodeStatus readStatus(Device device) {
@@ -285,12 +289,27 @@ final class QuietPeriod {
         world.keyRecipientExcuseCount++;
         continue;
       }
-      if (device.store.unsavedPosts.get(index) && isAwaitingUnreachablePost(device, post.channel)) {
-        world.traceStep("%s forgets the backlog of %s", device, post.channel);
-        world.awaitResult(device.getNode().forgetBacklog(post.channel.name));
-        world.runFor(STEP_MILLIS);
+      if (isAwaitingUnreachablePost(device, post.channel)) {
+        blockedPosts.add(post);
+      } else {
+        world.reportViolation("unsaved", "%s is still not saved", post);
       }
-      if (device.store.unsavedPosts.get(index)) {
+    }
+  }
+
+  /** Follows all other checks, since it advances the time. */
+  private void checkBlockedPosts() {
+    if (blockedPosts.isEmpty()) {
+      return;
+    }
+    for (ModelPost post : blockedPosts) {
+      world.forgottenBacklogExcuseCount++;
+      world.traceStep("%s forgets the backlog of %s", post.author, post.channel);
+      world.awaitResult(post.author.getNode().forgetBacklog(post.channel.name));
+    }
+    world.runFor(STEP_MILLIS);
+    for (ModelPost post : blockedPosts) {
+      if (post.author.store.unsavedPosts.get(post.index)) {
         world.reportViolation("unsaved", "%s is still not saved", post);
       }
     }
@@ -303,6 +322,7 @@ final class QuietPeriod {
   private boolean isAwaitingUnreachablePost(Device author, ModelChannel channel) {
     BitSet heldPosts = new BitSet();
     onlineDevices.forEach(device -> heldPosts.or(device.store.heldPosts));
+    onlineDevices.forEach(device -> device.store.offsets.keySet().forEach(heldPosts::set));
     ChannelProgress progress = readStatus(author).channels().get(channel.name);
     return progress != null
         && progress.syncState() == SyncState.BEHIND
@@ -311,6 +331,7 @@ final class QuietPeriod {
                 post ->
                     post.author == author
                         && post.savedMillis <= author.storeReplacedMillis
+                        && !world.mayBePruned(post)
                         && !heldPosts.get(post.index));
   }
 

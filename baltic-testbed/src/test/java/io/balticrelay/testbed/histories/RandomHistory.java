@@ -36,6 +36,7 @@ final class RandomHistory {
       long deliveryCount,
       long prunedErrorCount,
       long keyRecipientExcuseCount,
+      long forgottenBacklogExcuseCount,
       Map<String, String> violations) {}
 
   private RandomHistory(World world) {
@@ -77,6 +78,7 @@ final class RandomHistory {
         world.deliveryCount,
         world.prunedErrorCount,
         world.keyRecipientExcuseCount,
+        world.forgottenBacklogExcuseCount,
         world.violations);
   }
 

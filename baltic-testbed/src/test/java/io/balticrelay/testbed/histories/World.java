@@ -48,6 +48,9 @@ final class World {
   /** The checks that have excused an unsaved private post, since no other member has followed. */
   long keyRecipientExcuseCount;
 
+  /** The unsaved posts for which an operator had to forget an unreachable predecessor. */
+  long forgottenBacklogExcuseCount;
+
   private final Map<String, ModelPost> postsByLabel = new HashMap<>();
   private final PrintStream trace;
 
