@@ -253,11 +253,27 @@ final class FeedMatcher {
     Branch next =
         findNextFloor(
             header.firstSequence() + index, header.clocks()[index], header.timestamps()[index]);
+    if (next == null && previousKind != Branch.Kind.NORMAL && isBelowClosedFloor(header, index)) {
+      return Branch.Kind.HIDDEN;
+    }
     return next != null
             && next.getFloorReason() != FeedFloor.Reason.PRUNED
             && (previousKind == Branch.Kind.HIDDEN || isHiddenFloor.test(feed.getFloor(next)))
         ? Branch.Kind.HIDDEN
         : Branch.Kind.NORMAL;
+  }
+
+  /** A floor that hidden messages have closed still excludes the side branches that it covered. */
+  private boolean isBelowClosedFloor(RecordHeader header, int index) {
+    return feed.getBranches().stream()
+        .anyMatch(
+            branch ->
+                branch.getParent() != Placement.NO_BRANCH
+                    && feed.getBranches().get(branch.getParent()).getKind() == Branch.Kind.HIDDEN
+                    && branch.getFloorReason() != FeedFloor.Reason.PRUNED
+                    && header.firstSequence() + index <= branch.getFloorSequence()
+                    && feed.getFloor(branch)
+                        .coversTimes(header.clocks()[index], header.timestamps()[index]));
   }
 
   /** Returns the branch with the lowest floor that covers a message with these values, or null. */

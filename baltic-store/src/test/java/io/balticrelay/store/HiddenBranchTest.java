@@ -88,6 +88,19 @@ class HiddenBranchTest extends SmallStoreFixture {
   }
 
   @Test
+  void hidesSideBranchBelowClosedFloor() throws IOException {
+    appendAboveHiddenFloor();
+    store.appendSingly(feed.subList(0, 4));
+    store.appendSingly(List.of(TestMessage.createAt(CAROL, feed.get(0), 100, 2)));
+    reopenStore(true);
+    assertDelivered(5L);
+
+    deliverHiddenMessages();
+
+    assertDelivered(5L, 1L, 2L, 100L, 3L, 4L);
+  }
+
+  @Test
   void keepsCopiesWhoseSourceIsPruned() throws IOException {
     appendAboveHiddenFloor();
     store.appendSingly(feed.subList(0, 4));
