@@ -16,4 +16,5 @@ and towards a peer that has reported congestion on that link.
 
 **Limit.** A slow member that is a peer's only route to the roots still sends it every beacon, and a slow member gets them all from each neighbor that is nearer to the root.
 
-**Test.** `ManyChannelsTest`. On real processes the script's exchange takes 23 s (one run).
+**Test.** `ManyChannelsTest`. On real processes the script's exchange takes 23 s (one run). With a slow downlink too, the simulated
+case passes, but the script takes 66 s against its deadline of 60 s (one run), and so stays open.

@@ -39,8 +39,17 @@ With all devices in one process, which compiles once, `burst` has a median of 11
 has 52 s and 73 `lost`, with 3,013 shed and 2,557 handshakes refused. Both pass in simulation and, cut to about 30 devices, on real processes.
 Whether they pass at full size with enough cores is not known.
 
-## Next
+## What was changed
 
-Nothing was changed, since any of these flips the seeded simulations. Loss should count only on connections that were not silent, and
-only after a tick of the stall monitor. A capacity that was measured during a stall should expire with it. The seeded tests of the tree
-should also run with the simulator's CPU limit, which would have shown this.
+[Stalls no longer count as a full uplink](bug-stall-lowers-uplink-capacity.md). `slow-uplink`, reduced to 29 devices in three processes on three cores that
+stay saturated, one real run each:
+
+| | Before | After |
+| --- | --- | --- |
+| Live median, s | 47 | 14 |
+| Posts unsaved at the end | 5,896 | 0 |
+| Children shed; grafts refused | 901; 1,186 | 166; 57 |
+| `lost`; `caught_up_overdue` | 4; 0 | 4; 15 |
+
+A simulation of that fleet with 40 s of stalls showed both violations too, and their causes: [comparisons of statements](bug-statements-fill-slow-uplink.md) and
+[the wait for a seed](bug-live-messages-renew-seed-timeout.md). With both fixed it has no violation. Neither fix was run on the real fleet, and nothing at full size.
