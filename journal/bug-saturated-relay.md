@@ -23,9 +23,14 @@ Runs with a late return, among runs that differ only in the warm-up time (30 s p
 | And a slower growth of the limit | 0 of 12 | 5 of 12 |
 | The chosen one, and no duplicate requests between relayed sources | 1 of 12 | 6 of 12 |
 
-**Cost.** A device whose UDP is throttled stays on UDP while its contact is a saturated relay. Where TCP is blocked, an impaired device tries it every 20 s.
+That was too little: after unrelated commits the basic seed failed again, with 2 of 6 timings. Each returning member also fetched a preview of about 150 kB,
+for a backlog of 565 kB that contains the same messages. Behind a relay with a round trip of over 500 ms, a backlog of up to 1 MiB now gets no preview.
+Then 0 of 12 basic and 3 of 12 extended runs fail, and in the basic ones the traced phone finishes at 105 s on average instead of 112 s; its deadline is 117 s.
+Keeping the preview for `high` channels removed the gain.
 
-**What stays open.** The extended seed passes as it stands, but not with every timing, so it stays in `OpenFaultBugsTest`. Handshakes, heartbeats and repairs
+**Cost.** Such a return shows its newest messages only with the backlog. A device whose UDP is throttled stays on UDP while its contact is a saturated relay. Where TCP is blocked, an impaired device tries it every 20 s.
+
+**What stays open.** The extended seed passes as it stands, but not with every timing, so it stays in `OpenFaultBugsTest`. The basic seed's least margin was 3 s. Handshakes, heartbeats and repairs
 fill the relay for the first 12 s. `rebaseForeignDelay` also sometimes takes a relay's own queue for another program's, and lifts the limit.
 
 **Tests.** `SaturatedRelayTest`, and the basic seed in `RandomFaultRunTest`.

@@ -26,6 +26,11 @@ final class PreviewFetcher {
   /** The limit on the requests for evidence in one second. */
   private static final int MAX_QUEUED_COUNT = 256;
 
+  /** Behind a slow relay, only a larger backlog gets a preview. */
+  private static final int MIN_RELAYED_BACKLOG_BYTES = 1024 * 1024;
+
+  private static final int SLOW_RELAY_MILLIS = 500;
+
   private final Download download;
   private final NodeContext context;
   private final FetchScheduler scheduler;
@@ -126,11 +131,23 @@ final class PreviewFetcher {
           peer.isCaughtUp() || (peer.getStatus() == null && nextPreviewMillis == 0);
       // A slow relay delays all of its links, so a second copy would only add to its queue.
       boolean isRedundant = peer.getLink().getNeighbor().isRelayed() && hasOpenPreview();
-      if (isSuitable && !isRedundant && sendRequest(peer, null)) {
+      if (isSuitable && !isRedundant && !isPreviewTooCostly() && sendRequest(peer, null)) {
         nextPreviewMillis = context.getTimeMillis() + RETRY_MILLIS;
         return;
       }
     }
+  }
+
+  /** The previewed messages are fetched twice, which a slow relay's other links must wait for. */
+  private boolean isPreviewTooCostly() {
+    return download.channel.isFetchEnabled()
+        && download.getDueBytes() <= MIN_RELAYED_BACKLOG_BYTES
+        && download.channel.countPeers(PreviewFetcher::hasSlowRelay) > 0;
+  }
+
+  private static boolean hasSlowRelay(ChannelPeer peer) {
+    return peer.getLink().getNeighbor().isRelayed()
+        && peer.getLink().getNeighbor().getRoundTripMillis() > SLOW_RELAY_MILLIS;
   }
 
   /** A peer sends the previews of several channels in turn, so each of them restarts the timer. */
