@@ -101,7 +101,10 @@ public final class ChannelCatchUp {
             channel,
             missingFeeds,
             evidence,
-            () -> listener.hasWithheldOffers() || offerEvidence.isAwaitingSource(),
+            () ->
+                listener.hasWithheldOffers()
+                    || offerEvidence.isAwaitingSource()
+                    || offerEvidence.isAwaitingComparison(),
             this::onSyncStateChanged);
     scheduler.addDownload(download);
     if (!evidence.hasMissingPosition()) {

@@ -120,6 +120,23 @@ final class OfferEvidence {
                         && entry.getValue().stream().anyMatch(missingFeeds::isMissing));
   }
 
+  /**
+   * Returns whether a second member's status implies an offered head, and its comparison is
+   * overdue. One of the two is correct, and will deliver the head or refute it.
+   */
+  boolean isAwaitingComparison() {
+    return channel.countPeers(peer -> !peer.isCompared() && missingFeeds.isPenalized(peer)) > 0
+        && missingFeeds.getFeeds().stream()
+            .anyMatch(
+                feed ->
+                    feed.offers.stream()
+                        .anyMatch(
+                            offer ->
+                                offer.isPresumed
+                                    && !offer.peer.isCompared()
+                                    && feed.isOfferedByAnotherMember(offer)));
+  }
+
   /** A large message may take longer than an offer's lifetime. A current peer overrides that. */
   private boolean mayBeSending(ChannelPeer source) {
     Announcer announcer = missingFeeds.getAnnouncer(source);
