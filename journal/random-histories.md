@@ -141,9 +141,9 @@ On 19cfc1c1, 295 of 300 further seeds passed. The other five are not traced to a
 | 1000000002190 | After a kill, a post during a read error overtakes the author's last post in another channel. |
 | 1000000002231 | A restored author's post stays unsaved. |
 
-The model excuses four effects of damage. The `.index` of a damaged segment is never deleted, because offsets then change even days after the repair.
+The model excuses three effects of damage. The `.index` of a damaged segment is never deleted, because offsets then change even days after the repair.
 A repaired message may outlast its pruning on disk, since its copy starts a new period. A later process may report the damaged bytes again.
-A repair ends `behind` without a new message. Read errors reach only the channels' directories.
+A repair ends `behind` without a new message, which the model still reports: the second reader refused an excuse for every disk fault, so it was reverted. Read errors reach only the channels' directories.
 
 ## Where the model was wrong
 

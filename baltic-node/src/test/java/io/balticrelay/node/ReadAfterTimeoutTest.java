@@ -8,6 +8,7 @@ import static io.balticrelay.node.TestDeployment.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.balticrelay.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -298,6 +299,18 @@ class ReadAfterTimeoutTest {
     saveText("second");
 
     assertThat(readTexts()).containsExactly("second");
+  }
+
+  @Test
+  @ExpectedFailure("the node cannot see that anyOf has stopped waiting for a stage")
+  void aTimedOutAnyOfOfAStageConsumesNoMessage() {
+    CompletableFuture<List<String>> texts = firstRead.thenApply(TestDeployment::decodePayloads);
+    assertTimesOut(CompletableFuture.anyOf(texts, new CompletableFuture<>()));
+    saveText("first");
+    waitUntil(texts::isDone);
+    saveText("second");
+
+    assertThat(readTexts()).containsExactly("first");
   }
 
   @Test

@@ -298,11 +298,8 @@ final class Application {
           channel.posts.stream()
               .filter(post -> post.savedMillis < world.getTimeMillis() - IN_FLIGHT_MILLIS)
               .count();
-      // The repair of a damaged message ends the backlog without changing the count.
       following.behindMessageCount =
-          progress.messageCount() < savedCount && !device.hasDiskFault
-              ? progress.messageCount()
-              : -1;
+          progress.messageCount() < savedCount ? progress.messageCount() : -1;
     } else if (progress.isCaughtUp() && isOffline) {
       world.reportViolation(
           "offline_caught_up", "%s is offline and current in %s", device, channel);

@@ -20,7 +20,16 @@ class OpenHistoryBugsTest {
     "1000000002033, false_caught_up",
     "1000000002141, deleted",
     "1000000002190, device_order",
-    "1000000002231, unsaved",
+    "1000000002231, unsaved"
+  })
+  @ExpectedFailure("a random history breaks a promise")
+  void historyKeepsThePromises(long seed, String knownViolation) {
+    assertNoViolation(seed, knownViolation);
+  }
+
+  /** These seeds failed on earlier commits, and may pass only because the timing has changed. */
+  @ParameterizedTest(name = "seed {0}: {1}")
+  @CsvSource({
     "5121, duplicate",
     "8200351, order",
     "9200159, order",
@@ -34,16 +43,7 @@ class OpenHistoryBugsTest {
     "22170685, unsaved",
     "1030, silent_pruning",
     "12072095, silent_pruning",
-    "4170158, false_pruned"
-  })
-  @ExpectedFailure("a random history breaks a promise")
-  void historyKeepsThePromises(long seed, String knownViolation) {
-    assertNoViolation(seed, knownViolation);
-  }
-
-  /** These seeds failed on earlier commits, and may pass only because the timing has changed. */
-  @ParameterizedTest(name = "seed {0}: {1}")
-  @CsvSource({
+    "4170158, false_pruned",
     "77100262, a duplicate",
     "77100921, wrong order",
     "77102660, wrong order",
