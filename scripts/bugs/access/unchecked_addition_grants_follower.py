@@ -6,7 +6,7 @@ Trigger: plain use
 Promise: K1 (before a roster check, "`remove-member` undoes the addition without a disclosure, unless another member has received it")
 Got: The device, which follows the channel already, has access=removed and reads ['secret']. The control run removes it while offline.
 Cause: Since 204ea620, PrivateChannel.publishCredentialGrants waits for no roster check, and a follower opens the grant before its withdrawal.
-Fix: Wait for the roster check if the added device follows already, since it then needs no grant to its credential.
+Fix: The recipient decrypts a grant to its credential only after 10 s (CredentialGrantDelay).
 """
 
 import sys

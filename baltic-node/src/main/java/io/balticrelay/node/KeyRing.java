@@ -52,7 +52,10 @@ final class KeyRing {
   /** The recipients of this device's grants of {@link KeyGrant#CREDENTIAL_KIND}, by epoch. */
   private final Map<ByteString, Set<MemberId>> credentialRecipients = new HashMap<>();
 
-  /** Takes the {@code linkedParentIds} of the epochs whose links this device has verified. */
+  /**
+   * Takes the {@code linkedParentIds} of the epochs whose links this device has verified, and the
+   * {@code delayedIds} of those whose grants it has yet to decrypt.
+   */
   KeyRing(
       MemberId self,
       ChannelRoster roster,
@@ -60,14 +63,15 @@ final class KeyRing {
       Map<ByteString, KeyEpoch> epochs,
       Map<ByteString, ByteString> keys,
       Map<ByteString, List<ByteString>> linkedParentIds,
-      List<Statement> grantStatements) {
+      List<Statement> grantStatements,
+      Set<ByteString> delayedIds) {
     this.self = self;
     this.roster = roster;
     this.uncheckedMembers = uncheckedMembers;
     this.epochs = epochs;
     this.keys = keys;
     Set<ByteString> restrictedIds = new HashSet<>();
-    Set<ByteString> grantableIds = new HashSet<>();
+    Set<ByteString> grantableIds = new HashSet<>(delayedIds);
     for (KeyEpoch epoch : epochs.values()) {
       List<ByteString> ids = epoch.getParentIds();
       parentIds.put(epoch.id(), ids);

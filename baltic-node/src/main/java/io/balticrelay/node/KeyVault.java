@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +19,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,8 +84,15 @@ final class KeyVault {
     return new ArrayList<>(sealedKeys.values());
   }
 
-  /** Returns the present epochs, grants and keys. No grant is due to {@code uncheckedMembers}. */
-  KeyRing createKeyRing(ChannelRoster roster, Set<MemberId> uncheckedMembers) {
+  /**
+   * Returns the present epochs, grants and keys. No grant is due to {@code uncheckedMembers}.
+   *
+   * @param delayedGrantSelector see {@link CredentialGrantDelay#selectDelayedGrants}
+   */
+  KeyRing createKeyRing(
+      ChannelRoster roster,
+      Set<MemberId> uncheckedMembers,
+      UnaryOperator<Set<Statement>> delayedGrantSelector) {
     Map<ByteString, KeyEpoch> epochs =
         new TreeMap<>(ByteString.unsignedLexicographicalComparator());
     List<Statement> grantStatements = new ArrayList<>();
@@ -108,13 +118,19 @@ final class KeyVault {
     }
     // The newest grant links most of the older keys, at a fraction of the cost of unwrapping them.
     grantStatements.sort(Comparator.comparingLong(Statement::version).reversed());
+    Set<Statement> delayedGrants =
+        delayedGrantSelector.apply(
+            grantStatements.stream().filter(this::isForOwnCredential).collect(Collectors.toSet()));
+    Set<ByteString> delayedIds = new HashSet<>();
     for (Statement statement : grantStatements) {
       for (KeyGrant grant : KeyGrant.parseStatement(statement)) {
         KeyEpoch epoch = grant.recipient().equals(self) ? epochs.get(grant.epochId()) : null;
-        if (epoch != null
-            && roster.isListed(epoch.creator())
-            && !keys.containsKey(epoch.id())
-            && addKey(epoch, unwrapKey(statement, grant))) {
+        if (epoch == null || !roster.isListed(epoch.creator()) || keys.containsKey(epoch.id())) {
+          continue;
+        }
+        if (delayedGrants.contains(statement)) {
+          delayedIds.add(epoch.id());
+        } else if (addKey(epoch, unwrapKey(statement, grant))) {
           ByteString key = Objects.requireNonNull(keys.get(epoch.id()));
           sealedKeys.put(epoch.id(), crypto.sealKey(storageKey, epoch.id(), key));
           unstoredIds.add(epoch.id());
@@ -129,7 +145,14 @@ final class KeyVault {
         epochs,
         new HashMap<>(keys),
         new HashMap<>(linkedParentIds),
-        grantStatements);
+        grantStatements,
+        delayedIds);
+  }
+
+  private boolean isForOwnCredential(Statement statement) {
+    return KeyGrant.isForCredential(statement)
+        && KeyGrant.parseStatement(statement).stream()
+            .anyMatch(grant -> grant.recipient().equals(self));
   }
 
   private @Nullable ByteString unwrapKey(Statement statement, KeyGrant grant) {

@@ -51,6 +51,7 @@ final class PrivateChannel {
   private final StatementCopy copy;
   private final ChannelCrypto crypto;
   private final KeyVault vault;
+  private final CredentialGrantDelay grantDelay;
   private final KeyPublisher publisher;
   private final AttestationPublisher attestations;
   private final OwnRosterChanges ownChanges;
@@ -83,6 +84,7 @@ final class PrivateChannel {
     crypto = new ChannelCrypto(engine.identity, name);
     KeyWrapper wrapper = new KeyWrapper(crypto.deriveSecret("hpke key"));
     vault = new KeyVault(self, statements, engine.store.getChannelState(id), crypto, wrapper);
+    grantDelay = new CredentialGrantDelay(engine.scheduler, this::invalidateState);
     publisher = new KeyPublisher(id, statements, engine.authenticator, crypto, wrapper);
     ownChanges = new OwnRosterChanges(engine.store.getChannelState(id));
     uncheckedAdditions =
@@ -128,7 +130,8 @@ final class PrivateChannel {
         && attestations.publishStatements(roster, previousVersions)) {
       roster = readRoster();
     }
-    return vault.createKeyRing(roster, uncheckedAdditions.getMembers());
+    return vault.createKeyRing(
+        roster, uncheckedAdditions.getMembers(), grantDelay::selectDelayedGrants);
   }
 
   private KeyRing getKeyRing() {
@@ -281,7 +284,8 @@ final class PrivateChannel {
   /**
    * Posts that were saved while this device was the only member must not depend on it until a new
    * member follows. Their key therefore travels with the addition, under that member's credential.
-   * It waits for no roster check, since a removal withdraws such a grant.
+   * It waits for no roster check, since a removal withdraws it during the recipient's {@link
+   * CredentialGrantDelay}.
    */
   private void publishCredentialGrants() {
     if (!keyRing.getRoster().isMember(self) || hasKeyRecipient()) {

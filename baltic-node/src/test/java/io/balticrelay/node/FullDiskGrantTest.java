@@ -84,7 +84,8 @@ final class FullDiskGrantTest extends OfflineChannelFixture {
         new KeyVault(getId(creator), statements, FULL_STATE, crypto, wrapper)
             .createKeyRing(
                 new ChannelRoster(getId(creator), getId(creator), statements, member -> false),
-                Set.of());
+                Set.of(),
+                grants -> Set.of());
     new KeyPublisher(id, statements, creator.authenticator, crypto, wrapper)
         .publishGrants(keyRing, keyRing.getHeads());
     return statements.getItems(0, -1);

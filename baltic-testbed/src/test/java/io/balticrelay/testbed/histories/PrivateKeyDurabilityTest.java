@@ -257,6 +257,23 @@ class PrivateKeyDurabilityTest {
     assertThat(readTexts(member)).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {3_000, 7_500})
+  void soleMembersAdditionThatIsUndoneBeforeARosterCheckDisclosesNoPost(int onlineMillis) {
+    saveText(creator, "first");
+    followChannel(member);
+    creator.setDisconnected(true);
+    addMember(member);
+    creator.setDisconnected(false);
+    world.runFor(onlineMillis);
+    assertThat(world.awaitResult(member.getNode().getChannelMembers(channel)).members())
+        .contains(member.id);
+    world.awaitResult(creator.getNode().removeChannelMember(channel, member.id));
+    world.runFor(SETTLE_MILLIS);
+
+    assertThat(readTexts(member)).isEmpty();
+  }
+
   @Test
   void formerFollowerWithoutItsStoreAttestsTheRosterOfItsFile() throws IOException {
     addMember(member);

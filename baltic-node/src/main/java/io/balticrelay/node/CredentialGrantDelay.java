@@ -1,0 +1,45 @@
+package io.balticrelay.node;
+
+import io.balticrelay.protocol.channel.PrivacyPolicy;
+import io.balticrelay.protocol.context.Alarm;
+import io.balticrelay.protocol.port.Scheduler;
+import io.balticrelay.protocol.reconciliation.Statement;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Delays the decryption of each grant to this device's credential. Its signer sends it before a
+ * roster check, so that the key survives the signer's loss, and may withdraw it until that check.
+ * Confined to the protocol thread.
+ */
+final class CredentialGrantDelay {
+  /** Covers the signer's time online before a roster check, and the latency of a withdrawal. */
+  private static final int DELAY_MILLIS = PrivacyPolicy.REQUIRED_ONLINE_MILLIS + 2_000;
+
+  private final Scheduler scheduler;
+  private final Alarm expiryAlarm;
+  private final Map<Statement, Long> deadlinesMillis = new HashMap<>();
+
+  /** Takes the {@code expiryListener} that runs when the delay of a grant has ended. */
+  CredentialGrantDelay(Scheduler scheduler, Runnable expiryListener) {
+    this.scheduler = scheduler;
+    this.expiryAlarm = new Alarm(scheduler, expiryListener);
+  }
+
+  /** Starts the delay of each new element of {@code grants}, and returns those still delayed. */
+  Set<Statement> selectDelayedGrants(Set<Statement> grants) {
+    deadlinesMillis.keySet().retainAll(grants);
+    long nowMillis = scheduler.getTimeMillis();
+    Set<Statement> delayedGrants = new HashSet<>();
+    for (Statement grant : grants) {
+      long deadlineMillis = deadlinesMillis.computeIfAbsent(grant, key -> nowMillis + DELAY_MILLIS);
+      if (deadlineMillis > nowMillis) {
+        delayedGrants.add(grant);
+        expiryAlarm.scheduleWithin(deadlineMillis - nowMillis);
+      }
+    }
+    return delayedGrants;
+  }
+}
