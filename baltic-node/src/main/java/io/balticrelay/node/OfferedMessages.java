@@ -17,6 +17,12 @@ final class OfferedMessages extends AbstractList<Message> implements RandomAcces
 
   private final Accesses accesses;
 
+  /** The list that has completed the read: this one, unless it is a view. */
+  private final OfferedMessages offer;
+
+  /** The function that has received this list as its argument, if it is a view. */
+  private final @Nullable StageState recipient;
+
   /** The accesses to all lists of one batch. Guarded by itself. */
   private static final class Accesses {
     /** The list that each function of a stage has accessed. */
@@ -35,10 +41,12 @@ final class OfferedMessages extends AbstractList<Message> implements RandomAcces
       return owner;
     }
 
-    /** Returns whether {@code list} has the messages for the calling thread. */
+    /**
+     * Returns whether {@code list} has the messages for {@code function}, or for the application if
+     * that is null.
+     */
     @SuppressWarnings("ReferenceEquality")
-    synchronized boolean recordAccess(OfferedMessages list) {
-      StageState function = StageState.getRunningFunction();
+    synchronized boolean recordAccess(OfferedMessages list, @Nullable StageState function) {
       if (owner == list || (function != null && listsByFunction.get(function) == list)) {
         return true;
       }
@@ -62,6 +70,26 @@ final class OfferedMessages extends AbstractList<Message> implements RandomAcces
   private OfferedMessages(List<Message> messages, Accesses accesses) {
     this.messages = messages;
     this.accesses = accesses;
+    offer = this;
+    recipient = null;
+  }
+
+  private OfferedMessages(OfferedMessages offer, StageState recipient) {
+    messages = offer.messages;
+    accesses = offer.accesses;
+    this.offer = offer;
+    this.recipient = recipient;
+  }
+
+  /**
+   * Returns the argument of {@code function} for {@code value}. For a batch it is a view, whose
+   * accesses on any thread count as that function's until it has completed its stage.
+   */
+  @SuppressWarnings("unchecked") // A view has the class of its list.
+  static <T> T createArgument(T value, StageState function) {
+    return value instanceof OfferedMessages list
+        ? (T) new OfferedMessages(list.offer, function)
+        : value;
   }
 
   /** Returns whether the application has accessed any list of this batch. */
@@ -75,7 +103,11 @@ final class OfferedMessages extends AbstractList<Message> implements RandomAcces
   }
 
   private List<Message> accessMessages() {
-    return accesses.recordAccess(this) ? messages : new ArrayList<>();
+    StageState function =
+        recipient != null && !recipient.hasCallbackOutcome()
+            ? recipient
+            : StageState.getRunningFunction();
+    return accesses.recordAccess(offer, function) ? messages : new ArrayList<>();
   }
 
   @Override

@@ -30,6 +30,7 @@ final class ReadStage<T> extends GuardedFuture<T> {
 
   void replaceState(StageState newState) {
     state.removeFromParent();
+    newState.setStage(this);
     state = newState;
   }
 

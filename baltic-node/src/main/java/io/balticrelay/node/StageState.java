@@ -1,7 +1,9 @@
 package io.balticrelay.node;
 
+import java.lang.ref.WeakReference;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Future;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +30,9 @@ final class StageState {
   private volatile boolean hasParentInput;
 
   private volatile boolean hasStarted;
+
+  /** Null until the stage exists, which may be after its callback has run. */
+  private volatile @Nullable WeakReference<Future<?>> stage;
 
   /** Whether a timeout, a default value or a cancellation has completed the stage. */
   volatile boolean isEnded;
@@ -57,6 +62,20 @@ final class StageState {
     children.add(child);
     isTimedOut = false; // The application waits again, through the child.
     return child;
+  }
+
+  void setStage(Future<?> newStage) {
+    stage = new WeakReference<>(newStage);
+  }
+
+  /** Returns whether the callback's own outcome has completed the stage. */
+  boolean hasCallbackOutcome() {
+    WeakReference<Future<?>> reference = stage;
+    if (isEnded || reference == null) {
+      return false;
+    }
+    Future<?> future = reference.get();
+    return future == null || future.isDone();
   }
 
   void removeFromParent() {

@@ -47,16 +47,21 @@ class TaggedFuture<T> extends CompletableFuture<T> {
     Objects.requireNonNull(function);
     return state == null
         ? function
-        : (T value) -> state.runCallback(isOwnResult(value), () -> function.apply(value));
+        : (T value) ->
+            state.runCallback(
+                isOwnResult(value),
+                () -> function.apply(OfferedMessages.createArgument(value, state)));
   }
 
-  private <U> BiFunction<? super T, Throwable, U> wrapHandler(
-      @Nullable StageState state, BiFunction<? super T, Throwable, U> function) {
+  private <S, U> BiFunction<? super T, S, U> wrapHandler(
+      @Nullable StageState state, BiFunction<? super T, S, U> function) {
     Objects.requireNonNull(function);
     return state == null
         ? function
-        : (T value, Throwable failure) ->
-            state.runCallback(true, () -> function.apply(value, failure));
+        : (T value, S secondArgument) ->
+            state.runCallback(
+                true,
+                () -> function.apply(OfferedMessages.createArgument(value, state), secondArgument));
   }
 
   private Runnable wrapAction(@Nullable StageState state, Runnable action) {
@@ -137,6 +142,29 @@ class TaggedFuture<T> extends CompletableFuture<T> {
       BiFunction<? super T, Throwable, ? extends U> function, Executor executor) {
     return addStage(
         Kind.FUNCTION, state -> super.handleAsync(wrapHandler(state, function), executor));
+  }
+
+  @Override
+  public <U, V> CompletableFuture<V> thenCombine(
+      CompletionStage<? extends U> other, BiFunction<? super T, ? super U, ? extends V> function) {
+    return addStage(Kind.FUNCTION, state -> super.thenCombine(other, wrapHandler(state, function)));
+  }
+
+  @Override
+  public <U, V> CompletableFuture<V> thenCombineAsync(
+      CompletionStage<? extends U> other, BiFunction<? super T, ? super U, ? extends V> function) {
+    return addStage(
+        Kind.FUNCTION, state -> super.thenCombineAsync(other, wrapHandler(state, function)));
+  }
+
+  @Override
+  public <U, V> CompletableFuture<V> thenCombineAsync(
+      CompletionStage<? extends U> other,
+      BiFunction<? super T, ? super U, ? extends V> function,
+      Executor executor) {
+    return addStage(
+        Kind.FUNCTION,
+        state -> super.thenCombineAsync(other, wrapHandler(state, function), executor));
   }
 
   @Override

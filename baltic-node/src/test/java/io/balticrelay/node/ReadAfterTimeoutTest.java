@@ -56,6 +56,11 @@ class ReadAfterTimeoutTest {
         .isInstanceOf(TimeoutException.class);
   }
 
+  private static CompletableFuture<List<String>> decodePayloadsAsync(List<Message> messages) {
+    return CompletableFuture.supplyAsync(
+        () -> decodePayloads(messages), task -> new Thread(task).start());
+  }
+
   @SuppressWarnings("unchecked") // The other future never completes.
   private static CompletableFuture<List<Message>> relayRead(CompletableFuture<?> read) {
     return (CompletableFuture<List<Message>>)
@@ -158,7 +163,19 @@ class ReadAfterTimeoutTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"apply", "async", "handle", "twice", "deadline", "compose", "either", "log"})
+      strings = {
+        "apply",
+        "async",
+        "handle",
+        "twice",
+        "deadline",
+        "compose",
+        "either",
+        "log",
+        "task",
+        "joinedTask",
+        "combine"
+      })
   void aResultThatNobodyHasRetrievedAfterATimeoutConsumesNoMessage(String chain) {
     CompletableFuture<List<String>> texts =
         switch (chain) {
@@ -169,6 +186,13 @@ class ReadAfterTimeoutTest {
                   messages -> CompletableFuture.completedFuture(decodePayloads(messages)));
           case "either" ->
               firstRead.applyToEither(new CompletableFuture<>(), TestDeployment::decodePayloads);
+          case "task" -> firstRead.thenCompose(ReadAfterTimeoutTest::decodePayloadsAsync);
+          case "joinedTask" ->
+              firstRead.thenApply(messages -> decodePayloadsAsync(messages).join());
+          case "combine" ->
+              firstRead.thenCombine(
+                  CompletableFuture.completedFuture(0),
+                  (messages, other) -> decodePayloads(messages));
           case "log" ->
               firstRead
                   .thenApply(TestDeployment::decodePayloads)
@@ -213,6 +237,36 @@ class ReadAfterTimeoutTest {
     function.run();
 
     assertThat(decodePayloads(batch)).containsExactly("first");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aComposedTaskTakesItsBatchUnlessItsStageHasEnded(boolean hasEnded) {
+    CompletableFuture<Runnable> task = new CompletableFuture<>();
+    CompletableFuture<List<String>> texts =
+        firstRead.thenCompose(
+            messages ->
+                CompletableFuture.supplyAsync(() -> decodePayloads(messages), task::complete));
+    saveText("first");
+    Runnable decoder = awaitResult(task);
+    if (hasEnded) {
+      texts.completeExceptionally(new TimeoutException());
+    }
+    decoder.run();
+    saveText("second");
+
+    assertThat(readTexts()).containsExactly(hasEnded ? "first" : "second");
+  }
+
+  @Test
+  void aListThatATimedOutFunctionReturnsIsTakenThroughAnyOf() {
+    CompletableFuture<List<Message>> stage = firstRead.thenApply(messages -> messages);
+    assertTimesOut(stage);
+    saveText("first");
+    assertThat(decodePayloads(awaitResult(relayRead(stage)))).containsExactly("first");
+    saveText("second");
+
+    assertThat(readTexts()).containsExactly("second");
   }
 
   @Test
