@@ -8,11 +8,3 @@
 - **Left open.** A reader whose next record is in that channel waits, since skipping it would be a gap. After a kill, so does the replay of the order if
   that channel has records after its checkpoint, and with it every reader.
 - **Test.** `StoreFaultStreamTest.deviceStreamHoldsOnlyDependentsOfLogThatCannotBeOpened`.
-
-## `messageCount=0` for such a log
-
-The recorded load, seed 88110, saw this once, with `syncState=unknown`. The count is a function of the files that cannot be opened. A copy
-elsewhere would be stale after a kill unless each delivery waited for a second sync, and the released field is a number. The status does mark
-the case: the channel is in `uncountedChannels`. `baltic status` now prints `?` for its messages, and `doctor` says that the log is not open
-(`DoctorChecksTest.reportsNoMessageCountForLogThatIsNotOpen`). The field in `/v1/status` is still 0: that stays open,
-and `storage/unopened_log_reports_zero_messages` shows it. Neither remedy was built.

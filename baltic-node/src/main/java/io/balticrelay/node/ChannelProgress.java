@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * A followed channel's catch-up progress and broadcast tree.
  *
  * @param messageCount the durable messages, which is the last offset that a subscription can read;
- *     0 while a start rebuilds the index
+ *     0 while a start rebuilds the index, or if {@code isLogUnreadable}
  * @param floorOffset the last offset that retention has removed, or 0
  * @param missingCount the messages that are known to exist and are not yet durable here
  * @param heldCount the messages that the device stream holds back for their authors' earlier ones
@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param eagerPeers the neighbors on the broadcast tree
  * @param lazyPeers the neighbors that exchange only announcements
  * @param access whether this device can read the messages, which {@code syncState} does not tell
+ * @param isLogUnreadable whether the log has failed to open, so that {@code messageCount} and
+ *     {@code floorOffset} are unknown
  */
 public record ChannelProgress(
     long messageCount,
@@ -34,7 +36,39 @@ public record ChannelProgress(
     FetchPriority priority,
     List<MemberId> eagerPeers,
     List<MemberId> lazyPeers,
-    ChannelAccess access) {
+    ChannelAccess access,
+    boolean isLogUnreadable) {
+
+  /** The progress of a channel whose log is readable. */
+  public ChannelProgress(
+      long messageCount,
+      long floorOffset,
+      long missingCount,
+      long heldCount,
+      long unsavedCount,
+      long savedCount,
+      SyncState syncState,
+      @Nullable Long confirmedAgeMillis,
+      FetchPriority priority,
+      List<MemberId> eagerPeers,
+      List<MemberId> lazyPeers,
+      ChannelAccess access) {
+    this(
+        messageCount,
+        floorOffset,
+        missingCount,
+        heldCount,
+        unsavedCount,
+        savedCount,
+        syncState,
+        confirmedAgeMillis,
+        priority,
+        eagerPeers,
+        lazyPeers,
+        access,
+        false);
+  }
+
   /** The progress of a readable channel. */
   public ChannelProgress(
       long messageCount,

@@ -67,6 +67,8 @@ final class StatusReader {
       NodeEngine engine, String name, ChannelId channel, long unsavedCount) {
     Messaging.ChannelStatus status = engine.protocol.getMessaging().getChannelStatus(channel);
     ChannelReader reader = engine.store.getReader(channel);
+    // A rebuild that ends between the next two calls must count as open.
+    boolean isRebuilding = engine.store.isRebuilding(channel);
     boolean isOpen = engine.store.isLogOpen(channel);
     return new ChannelProgress(
         isOpen ? reader.getMessageCount() : 0,
@@ -82,6 +84,7 @@ final class StatusReader {
             : engine.followedChannels.getPriority(name),
         List.copyOf(status.eagerPeers()),
         List.copyOf(status.lazyPeers()),
-        engine.privateChannels.getAccess(name));
+        engine.privateChannels.getAccess(name),
+        !isOpen && !isRebuilding);
   }
 }

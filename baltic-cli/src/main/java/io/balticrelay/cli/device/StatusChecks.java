@@ -75,10 +75,16 @@ final class StatusChecks {
     return findings;
   }
 
-  /** Returns whether the {@code messageCount} of {@code progress} is 0 only for lack of a log. */
+  /**
+   * Returns whether the {@code messageCount} of {@code progress} is null or 0 for lack of a log.
+   */
   static boolean isLogClosed(JsonNode status, JsonNode progress) {
-    return progress.path("messageCount").asLong() == 0
-        && status.path("uncountedChannels").valueStream().anyMatch(progress.path("id")::equals);
+    return progress.path("messageCount").isNull()
+        || (progress.path("messageCount").asLong() == 0
+            && status
+                .path("uncountedChannels")
+                .valueStream()
+                .anyMatch(progress.path("id")::equals));
   }
 
   /** Returns what the loss of this device could lose. */

@@ -12,6 +12,7 @@ import io.balticrelay.protocol.port.Counter;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 
@@ -70,7 +71,8 @@ final class Metrics {
   }
 
   private void addChannelMetrics() {
-    addChannelGauge("channel_messages", ChannelProgress::messageCount);
+    addChannelGauge(
+        "channel_messages", ChannelProgress::messageCount, channel -> !channel.isLogUnreadable());
     addChannelGauge("channel_missing_messages", ChannelProgress::missingCount);
     addChannelGauge("channel_held_messages", ChannelProgress::heldCount);
     addChannelGauge("channel_unsaved_posts", ChannelProgress::unsavedCount);
@@ -117,14 +119,22 @@ final class Metrics {
   }
 
   private void addChannelGauge(String name, ToLongFunction<ChannelProgress> gauge) {
+    addChannelGauge(name, gauge, channel -> true);
+  }
+
+  private void addChannelGauge(
+      String name, ToLongFunction<ChannelProgress> gauge, Predicate<ChannelProgress> hasValue) {
     addType(name, "gauge");
     status
         .channels()
         .forEach(
-            (channel, progress) ->
+            (channel, progress) -> {
+              if (hasValue.test(progress)) {
                 addSample(
                     name + "{channel_id=\"" + ChannelId.fromName(channel) + "\"}",
-                    gauge.applyAsLong(progress)));
+                    gauge.applyAsLong(progress));
+              }
+            });
   }
 
   private void addType(String name, String type) {

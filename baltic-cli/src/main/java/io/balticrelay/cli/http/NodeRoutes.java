@@ -220,12 +220,12 @@ final class NodeRoutes {
   private static Map<String, Object> describeChannel(ChannelId id, ChannelProgress progress) {
     return Json.createObject(
         "id", id,
-        "messageCount", progress.messageCount(),
+        "messageCount", progress.isLogUnreadable() ? null : progress.messageCount(),
         "missingCount", progress.missingCount(),
         "unsavedCount", progress.unsavedCount(),
         "savedCount", progress.savedCount(),
         "heldCount", progress.heldCount(),
-        "floorOffset", progress.floorOffset(),
+        "floorOffset", progress.isLogUnreadable() ? null : progress.floorOffset(),
         "caughtUp", progress.isCaughtUp(),
         "syncState", progress.syncState(),
         "confirmedAgeMillis", progress.confirmedAgeMillis(),

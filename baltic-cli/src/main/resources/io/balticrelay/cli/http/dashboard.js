@@ -37,7 +37,7 @@ function createChannelRow(name) {
 function updateChannelRow(row, name) {
   const { messageCount, missingCount, syncState, priority, access } = nodeStatus.channels[name];
   row.cells[0].firstChild.ariaCurrent = String(name === getSelectedChannel());
-  setText(row.cells[1], messageCount.toLocaleString());
+  setText(row.cells[1], messageCount?.toLocaleString() ?? "?");
   if (access !== "readable") {
     row.cells[2].replaceChildren(createElement("span", { className: "unreadable" }, ACCESS_TEXTS[access].label));
   } else if (syncState === "current") {
