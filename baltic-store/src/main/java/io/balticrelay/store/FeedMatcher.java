@@ -52,7 +52,7 @@ final class FeedMatcher {
     if (skippedCount == verified.hashes().size()) {
       return new AppendPlan(AppendResult.DUPLICATE, verified, null);
     }
-    VerifiedRange missing = skippedCount == 0 ? verified : removePrefix(verified, skippedCount);
+    VerifiedRange missing = verified.removePrefix(skippedCount);
     MessageRange range = missing.range();
     Branch previous = findAttachment(range.firstSequence() - 1, range.previousHash());
     if ((previous == null && range.firstSequence() > 1)
@@ -528,19 +528,5 @@ final class FeedMatcher {
         == (sequence == branch.getLastSequence()
             ? branch.getLastHash().getShortHash()
             : extents.getExtent(branch.getIndex(), sequence).getShortHash(sequence));
-  }
-
-  private static VerifiedRange removePrefix(VerifiedRange verified, int prefixCount) {
-    MessageRange range = verified.range();
-    int count = range.posts().size();
-    return new VerifiedRange(
-        new MessageRange(
-            range.author(),
-            range.firstSequence() + prefixCount,
-            verified.hashes().get(prefixCount - 1),
-            null,
-            range.posts().subList(prefixCount, count),
-            range.signature()),
-        verified.hashes().subList(prefixCount, count));
   }
 }

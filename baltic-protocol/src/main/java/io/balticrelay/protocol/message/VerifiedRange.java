@@ -12,4 +12,20 @@ public record VerifiedRange(MessageRange range, List<Hash> hashes) {
   public FeedPosition getEnd() {
     return new FeedPosition(range.author(), range.getLastSequence(), getLastHash());
   }
+
+  /** Returns the messages after the first {@code prefixCount}, of which there must be one. */
+  public VerifiedRange removePrefix(int prefixCount) {
+    if (prefixCount == 0) {
+      return this;
+    }
+    return new VerifiedRange(
+        new MessageRange(
+            range.author(),
+            range.firstSequence() + prefixCount,
+            hashes.get(prefixCount - 1),
+            null,
+            range.posts().subList(prefixCount, hashes.size()),
+            range.signature()),
+        hashes.subList(prefixCount, hashes.size()));
+  }
 }

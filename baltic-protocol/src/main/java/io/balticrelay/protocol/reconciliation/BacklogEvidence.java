@@ -135,7 +135,7 @@ final class BacklogEvidence {
   private boolean isMissing(FeedPosition position) {
     return position.equals(omitHash(position, position.sequence()))
         ? position.sequence() > channel.getFeedEnd(position.author())
-        : missingFeeds.isMissing(position);
+        : missingFeeds.isMissing(position) && !filter.isFetchedForPeers(position);
   }
 
   private static FeedPosition omitHash(FeedPosition position, long sequence) {

@@ -125,7 +125,7 @@ public final class ChannelCatchUp {
   }
 
   public long getMissingCount() {
-    return missingFeeds.getMissingCount();
+    return missingFeeds.getVisibleMissingCount();
   }
 
   public List<VerifiedRange> getPreview() {

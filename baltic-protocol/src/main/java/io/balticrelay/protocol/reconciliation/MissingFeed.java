@@ -58,6 +58,7 @@ final class MissingFeed {
 
   // This feed's terms in the totals of its channel.
   long missingCount;
+  long hiddenCount;
   boolean isCountedAsDue;
   boolean isCountedAsBacklog;
 

@@ -2,6 +2,7 @@ package io.balticrelay.protocol.reconciliation;
 
 import io.balticrelay.protocol.channel.Channel;
 import io.balticrelay.protocol.channel.ChannelPeer;
+import io.balticrelay.protocol.channel.FetchPriority;
 import io.balticrelay.protocol.channel.NodeContext;
 import io.balticrelay.protocol.channel.StatusFrame;
 import io.balticrelay.protocol.identity.MemberId;
@@ -22,6 +23,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,6 +59,7 @@ final class MissingFeeds {
   private final Map<ChannelPeer, Announcer> announcers = new HashMap<>();
   private final Map<ChannelPeer, OfferQueue> queues = new HashMap<>();
   private long missingCount;
+  private long hiddenCount;
   private long dueCount;
   private int backlogFeedCount;
 
@@ -124,6 +127,16 @@ final class MissingFeeds {
     return missingCount;
   }
 
+  /** Returns {@link #getMissingCount} without the history that is fetched only for peers. */
+  long getVisibleMissingCount() {
+    return missingCount - hiddenCount;
+  }
+
+  /** Like {@link #isOffered}, but false for history that is fetched only for peers. */
+  boolean hasVisibleOffer(FeedPosition position) {
+    return isOffered(position) && !filter.isFetchedForPeers(position);
+  }
+
   /** Returns the missing messages that are no longer expected to arrive by push. */
   long getDueCount() {
     return dueCount;
@@ -183,6 +196,14 @@ final class MissingFeeds {
   boolean isOffered(FeedPosition position) {
     return isOffered(position, feeds.get(position.author()))
         || isOffered(position, historyFeeds.get(position.author()));
+  }
+
+  /** Returns whether an unexpired offer in either feed of its author has {@code head}. */
+  boolean hasUnexpiredOffer(FeedPosition head) {
+    return Stream.of(feeds.get(head.author()), historyFeeds.get(head.author()))
+        .filter(Objects::nonNull)
+        .flatMap(feed -> feed.offers.stream())
+        .anyMatch(offer -> !offer.isExpired && offer.head.equals(head));
   }
 
   private boolean isOffered(FeedPosition position, @Nullable MissingFeed feed) {
@@ -508,9 +529,9 @@ final class MissingFeeds {
   }
 
   /**
-   * Claims up to {@code maxMessageCount} messages that {@code peer} offers, one span for each feed.
-   * An offer that yields no span leaves the queue until its feed changes, so that the total work is
-   * linear in the number of changes.
+   * Claims up to {@code maxMessageCount} messages that {@code peer} offers, one span for each
+   * author. An offer that yields no span leaves the queue until its feed changes, so that the total
+   * work is linear in the number of changes.
    */
   List<MissingFeed.Claim> claimSpans(
       ChannelPeer peer, long maxMessageCount, Predicate<MissingFeed> isEligible) {
@@ -531,6 +552,10 @@ final class MissingFeeds {
       }
       if (!claims.isEmpty() && claim.span.getMessageCount() > remainingCount) {
         break; // Cutting the span would cost a further signature.
+      }
+      if (historyFeeds.containsKey(feed.author)
+          && claims.stream().anyMatch(other -> other.offer.getFeed().author.equals(feed.author))) {
+        break; // RangeRequest matches the ranges of a response to its claims by author.
       }
       for (MissingFeed.Offer sibling : feed.offers) {
         if (sibling.peer == peer) {
@@ -620,6 +645,10 @@ final class MissingFeeds {
     long offeredSequence = feed.getOfferedSequence();
     feed.targetSequence = Math.min(feed.targetSequence, offeredSequence);
     feed.isBacklog &= offeredSequence > 0;
+    feed.isUrgent |=
+        channel.getPriority() == FetchPriority.PAUSED
+            && !context.isRetiring()
+            && filter.isHistoryAwaited(feed.author);
     updateTotals(
         feed,
         offeredSequence == 0
@@ -646,6 +675,10 @@ final class MissingFeeds {
 
   private void updateTotals(MissingFeed feed, long newMissingCount) {
     missingCount += newMissingCount - feed.missingCount;
+    hiddenCount -= feed.hiddenCount;
+    feed.hiddenCount =
+        feed.floor != null && filter.isFetchedForPeers(feed.floor) ? newMissingCount : 0;
+    hiddenCount += feed.hiddenCount;
     dueCount += (feed.isDue ? newMissingCount : 0) - (feed.isCountedAsDue ? feed.missingCount : 0);
     if (feed.isBacklog != feed.isCountedAsBacklog) {
       backlogFeedCount += feed.isBacklog ? 1 : -1;

@@ -26,6 +26,14 @@ public interface OfferFilter {
    */
   boolean isResumable(FeedPosition head);
 
+  /**
+   * Returns whether {@code position} is a floor whose history a follower fetches only for peers.
+   */
+  boolean isFetchedForPeers(FeedPosition position);
+
+  /** Returns whether an acknowledgement for {@code author} waits for the history below a floor. */
+  boolean isHistoryAwaited(MemberId author);
+
   /** Reports that {@code peer} has pruned the messages that lead to {@code head}. */
   void onPruned(ChannelPeer peer, FeedPosition head);
 

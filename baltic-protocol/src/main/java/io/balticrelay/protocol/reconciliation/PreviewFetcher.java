@@ -6,6 +6,7 @@ import io.balticrelay.protocol.channel.NodeContext;
 import io.balticrelay.protocol.message.FeedPosition;
 import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.protocol.message.MessageRange;
+import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.message.VerifiedRange;
 import io.balticrelay.protocol.port.Counter;
 import java.util.ArrayList;
@@ -82,9 +83,29 @@ final class PreviewFetcher {
   }
 
   List<VerifiedRange> getRanges() {
-    List<VerifiedRange> missingRanges = new ArrayList<>(ranges);
-    missingRanges.removeIf(range -> !download.missingFeeds.isMissing(range.getEnd()));
+    List<VerifiedRange> missingRanges = new ArrayList<>();
+    for (VerifiedRange range : ranges) {
+      int prefixCount = countMessagesBeforeSince(range.range());
+      if (prefixCount < range.hashes().size() && download.missingFeeds.isMissing(range.getEnd())) {
+        missingRanges.add(range.removePrefix(prefixCount));
+      }
+    }
     return missingRanges;
+  }
+
+  /** Returns the length of the prefix of {@code range} that {@code since} may exclude. */
+  private int countMessagesBeforeSince(MessageRange range) {
+    long sinceMillis =
+        range.author().equals(context.getSelf()) ? 0 : download.channel.getSinceMillis();
+    int count = 0;
+    for (Post post : range.posts()) {
+      MessageHeader header = post.header();
+      if (header == null || header.timestampMillis() >= sinceMillis) {
+        break;
+      }
+      count++;
+    }
+    return count;
   }
 
   void addRange(VerifiedRange range) {
@@ -305,7 +326,12 @@ final class PreviewFetcher {
       return;
     }
     context.addToCounter(Counter.FETCHED_MESSAGES, response.getPayloadCount());
-    response.ranges().forEach(range -> receiveRange(request.peer, range));
+    for (MessageRange range : response.ranges()) {
+      // An excluded range could attach to the log before a poll has added its feed's floor.
+      if (request.frame.head() != null || countMessagesBeforeSince(range) == 0) {
+        receiveRange(request.peer, range);
+      }
+    }
     if (response.isLast()) {
       requests.remove(request);
       if (request.frame.head() == null && response.retryMillis() == 0) {

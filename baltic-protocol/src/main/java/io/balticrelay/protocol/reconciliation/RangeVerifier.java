@@ -214,7 +214,11 @@ final class RangeVerifier {
         precedesMergedBranch(incoming.getRange(), first)
             ? ChannelLog.AppendResult.MISSING_PREDECESSOR
             : channel.appendRange(incoming.verified());
-    if (result == null || result == ChannelLog.AppendResult.MISSING_PREDECESSOR) {
+    if (result == null
+        || result == ChannelLog.AppendResult.MISSING_PREDECESSOR
+        || (result == ChannelLog.AppendResult.DUPLICATE
+            && claim != null
+            && isDetachedHistory(incoming.getRange(), claim.span.head()))) {
       onAppendFailed(incoming, claim, result == null || hasPredecessor(incoming.getRange()));
       return;
     }
@@ -245,6 +249,18 @@ final class RangeVerifier {
   }
 
   /**
+   * Returns whether {@code range} reaches the owed floor {@code head}, and the log lacks its
+   * predecessor. The log reports such a range as a duplicate.
+   */
+  private boolean isDetachedHistory(MessageRange range, FeedPosition head) {
+    return range.getLastSequence() >= head.sequence()
+        && filter.getStartSequence(head) > 0
+        && channel.isFloor(head)
+        && !channel.getLog().contains(head)
+        && !hasPredecessor(range);
+  }
+
+  /**
    * Returns whether {@code range} would precede a branch that it depends on. The log accepts any
    * dependency whose sequence number is below a floor, but a fork reuses such numbers.
    */
@@ -260,12 +276,25 @@ final class RangeVerifier {
       long sequence = dependency.sequence();
       if (dependency.channel().equals(channel.getId())
           && floors.stream().anyMatch(floor -> sequence <= floor.sequence())
-          && isBranchExpected(range, dependency, floors)
+          && (isBranchExpected(range, dependency, floors)
+              || isOfferedFloor(sequence, header, floors))
           && log.findMessage(range.author(), sequence, dependency.tag()) == null) {
         return true;
       }
     }
     return false;
+  }
+
+  /**
+   * Returns whether a floor at {@code sequence} is being fetched, and is too old to be a successor
+   * of the message with {@code header}.
+   */
+  private boolean isOfferedFloor(long sequence, MessageHeader header, List<FeedFloor> floors) {
+    return floors.stream()
+        .filter(floor -> floor.sequence() == sequence && !floor.isPruned())
+        .filter(floor -> !floor.coversTimes(header.clock(), header.timestampMillis()))
+        .map(FeedFloor::getPosition)
+        .anyMatch(floor -> missingFeeds.isMissing(floor) && missingFeeds.hasUnexpiredOffer(floor));
   }
 
   private boolean isBranchExpected(

@@ -122,13 +122,13 @@ final class SyncStateMachine {
 
   /** Returns false also for a device that has long trailed a fast channel by a steady gap. */
   boolean hasLargeGap() {
-    return missingFeeds.getMissingCount() > MAX_IN_FLIGHT_COUNT
+    return missingFeeds.getVisibleMissingCount() > MAX_IN_FLIGHT_COUNT
         && context.getTimeMillis() - trailingStartMillis < 2 * MAX_LAG_MILLIS;
   }
 
   private void recordGap() {
     trailingStartMillis =
-        missingFeeds.getMissingCount() > MAX_IN_FLIGHT_COUNT
+        missingFeeds.getVisibleMissingCount() > MAX_IN_FLIGHT_COUNT
             ? Math.min(trailingStartMillis, context.getTimeMillis())
             : UNSET;
   }
@@ -280,7 +280,7 @@ final class SyncStateMachine {
   }
 
   private boolean isBarrierReached() {
-    while (!barrier.isEmpty() && !missingFeeds.isOffered(barrier.getFirst())) {
+    while (!barrier.isEmpty() && !missingFeeds.hasVisibleOffer(barrier.getFirst())) {
       barrier.removeFirst();
     }
     return barrier.isEmpty();

@@ -321,6 +321,16 @@ public final class FloorNegotiator implements OfferFilter {
   }
 
   @Override
+  public boolean isFetchedForPeers(FeedPosition position) {
+    return provisionalFloors.isFetchedForPeers(position);
+  }
+
+  @Override
+  public boolean isHistoryAwaited(MemberId author) {
+    return provisionalFloors.isHolderNeeded(author) && isHistoryExcluded(author);
+  }
+
+  @Override
   public void onPruned(ChannelPeer peer, FeedPosition head) {
     FloorQuery query = addQuery(peer, head);
     query.refusers.add(peer);
@@ -714,6 +724,9 @@ public final class FloorNegotiator implements OfferFilter {
       return;
     }
     FeedFloor covering = channel.isFloor(position) ? null : findCoveringFloor(finished, index);
+    if (covering != null && isFetchedForPeers(covering.getPosition())) {
+      return; // An offer of the position would count as a backlog. The floor has its own offers.
+    }
     if (covering != null && !provisionalFloors.isOwed(covering)) {
       if (!provisionalFloors.isPruned(covering) || !checkPrunedPosition(finished, index, query)) {
         return;

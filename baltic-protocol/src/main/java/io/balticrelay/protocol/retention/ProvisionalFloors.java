@@ -246,8 +246,24 @@ final class ProvisionalFloors {
   }
 
   private boolean isLastResort(MemberId author) {
+    return isHolderNeeded(author) || damagedAuthors.contains(author);
+  }
+
+  /** Returns whether a post of {@code author} has found no other holder within the timeout. */
+  boolean isHolderNeeded(MemberId author) {
     Refusals refusals = refusalsByAuthor.get(author);
-    return (refusals != null && refusals.isTimedOut()) || damagedAuthors.contains(author);
+    return refusals != null && refusals.isTimedOut();
+  }
+
+  /** Returns whether {@code position} is a follower's hidden floor, and no repair needs it. */
+  boolean isFetchedForPeers(FeedPosition position) {
+    if (channel.getRole() != Channel.Role.FOLLOWER
+        || !isHolderNeeded(position.author())
+        || damagedAuthors.contains(position.author())) {
+      return false;
+    }
+    FeedFloor floor = findFloor(position);
+    return floor != null && isHidden(floor);
   }
 
   /**

@@ -224,7 +224,9 @@ final class FakeLog implements ChannelLog {
               .anyMatch(
                   floor ->
                       message.position.sequence() <= floor.sequence() && isHiddenFloor.test(floor));
-      if (floors.containsKey(message.position) && prunedPositions.contains(message.position)) {
+      if (floors.containsKey(message.position)
+          && (prunedPositions.contains(message.position)
+              || !isAttachable((newMessages.isEmpty() ? message : newMessages.get(0)).previous))) {
         newMessages.clear();
       } else if (!contains(message.position)) {
         newMessages.add(message);
@@ -234,8 +236,7 @@ final class FakeLog implements ChannelLog {
       return AppendResult.DUPLICATE;
     }
     FeedPosition previous = newMessages.get(0).previous;
-    if ((previous.sequence() > 0 && !contains(previous) && !floors.containsKey(previous))
-        || !hasDependencies(author, newMessages.get(0).post)) {
+    if (!isAttachable(previous) || !hasDependencies(author, newMessages.get(0).post)) {
       return AppendResult.MISSING_PREDECESSOR;
     }
     if (!canAddBranch(author) && !getHeads(author).contains(previous)) {
@@ -500,6 +501,10 @@ final class FakeLog implements ChannelLog {
   @Override
   public long getPayloadBytes() {
     return payloadBytes;
+  }
+
+  private boolean isAttachable(FeedPosition previous) {
+    return previous.sequence() == 0 || contains(previous) || floors.containsKey(previous);
   }
 
   private boolean isEnded(Message message) {
