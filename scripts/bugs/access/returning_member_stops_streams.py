@@ -8,7 +8,7 @@ Got: The added members have followed and posted before the revocation. With ever
     saved post nor each other's later one. In the control run, the member stays online.
 Cause: The returning member gets the revocation before the additions, and attests a roster without them. Attestations.followChains
     starts from that alone, so it voids both and grants them no key, while their own rosters keep all three.
-Fix: Bound the valid additions by the revocation itself, for example by the roster version of the node that applies it.
+Fix: device revoke first signs the additions that its node has (AuthorityAttestations).
 """
 
 import sys

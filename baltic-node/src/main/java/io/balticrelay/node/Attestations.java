@@ -66,8 +66,12 @@ final class Attestations {
   }
 
   static SortedMap<MemberId, Long> parseBody(Statement statement) {
+    return parseBody(statement.body());
+  }
+
+  static SortedMap<MemberId, Long> parseBody(ByteString bytes) {
     SortedMap<MemberId, Long> versions = new TreeMap<>();
-    ByteBuffer body = statement.body().asReadOnlyByteBuffer();
+    ByteBuffer body = bytes.asReadOnlyByteBuffer();
     while (body.remaining() >= ENTRY_BYTES) {
       versions.put(new MemberId(body.getLong()), body.getLong());
     }
@@ -98,7 +102,7 @@ final class Attestations {
    * Returns the members to which a chain of attestations leads from {@code self}. It omits {@code
    * self} if other members have attested, and all of them refuse it.
    *
-   * @param inheritedMembers those that the appointment lists, and that need no attestation
+   * @param inheritedMembers those that the authority lists, and that need no member's attestation
    * @param minVersions for each other member, the version at which it was last readmitted, or 0
    * @param firstRoster the own statement of {@link #FIRST_ROSTER_KIND}, which limits the result of
    *     a device without an attestation

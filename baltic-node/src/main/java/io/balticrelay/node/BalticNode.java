@@ -593,6 +593,27 @@ public final class BalticNode implements AutoCloseable {
             .thenCompose(applied -> engine.revocations.syncFile()));
   }
 
+  /**
+   * Returns a request for {@link AuthorityAttestations#signAttestation} for each carried private
+   * channel to which {@code administrator} has added members. Call it before revoking that device.
+   */
+  public CompletableFuture<List<String>> createAttestationRequests(MemberId administrator) {
+    Objects.requireNonNull(administrator, "administrator");
+    return futures.publishCall(
+        engine.calls.supplyResult(
+            () -> engine.privateChannels.createAttestationRequests(administrator)));
+  }
+
+  /** Stores and spreads the result of {@link AuthorityAttestations#signAttestation}. */
+  public CompletableFuture<Void> applyAttestation(String attestation) {
+    AuthorityAttestations.SignedAttestation parsed =
+        AuthorityAttestations.parseAttestation(attestation);
+    return futures.publishResult(
+        syncAfter(
+            callback -> engine.store.syncWrites(parsed.channel(), callback),
+            engine.calls.runCall(() -> parsed.addTo(messaging.getStatements(parsed.channel())))));
+  }
+
   /** Returns whether a neighbor confirms, within 10 s, that it has this device's revocations. */
   public CompletableFuture<Boolean> confirmRevocations() {
     return futures.publishCall(

@@ -164,6 +164,7 @@ final class ChannelRoster {
       omitUnattestedMembers(
           self,
           changedMembers,
+          AuthorityAttestations.findVersions(source, administrator),
           attestations,
           Attestations.findStatement(source, Attestations.FIRST_ROSTER_KIND, self, term));
     }
@@ -276,13 +277,17 @@ final class ChannelRoster {
   private void omitUnattestedMembers(
       MemberId self,
       Set<MemberId> changedMembers,
+      Map<MemberId, Long> authorityVersions,
       List<Statement> attestations,
       @Nullable Statement firstRoster) {
     Set<MemberId> inheritedMembers = new HashSet<>();
     Map<MemberId, Long> minVersions = new HashMap<>();
     for (MemberId member : getMembers()) {
-      if (changedMembers.contains(member)) {
-        minVersions.put(member, Objects.requireNonNull(entries.get(member)).readmissionVersion);
+      long minVersion = Objects.requireNonNull(entries.get(member)).readmissionVersion;
+      Long authorityVersion = authorityVersions.get(member);
+      if (changedMembers.contains(member)
+          && (authorityVersion == null || authorityVersion < minVersion)) {
+        minVersions.put(member, minVersion);
       } else {
         inheritedMembers.add(member);
       }

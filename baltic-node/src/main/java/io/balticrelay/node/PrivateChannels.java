@@ -158,6 +158,24 @@ final class PrivateChannels implements PrivacyPolicy, AutoCloseable {
     channelsByName.values().forEach(PrivateChannel::invalidateState);
   }
 
+  /** Runs on the protocol thread. Returns none if this device already has the revocation. */
+  List<String> createAttestationRequests(MemberId administrator) {
+    List<String> requests = new ArrayList<>();
+    if (engine.revocations.isRevoked(administrator)) {
+      return requests;
+    }
+    copies.forEach(
+        (id, copy) -> {
+          String request =
+              AuthorityAttestations.createRequest(
+                  id, copy.getStatements(), administrator, engine.revocations::isRevoked);
+          if (request != null) {
+            requests.add(request);
+          }
+        });
+    return requests;
+  }
+
   /** Runs on the protocol thread. Throws unless the channel is private and followed. */
   PrivateChannel getChannel(String channelName) {
     String name = engine.followedChannels.resolveName(channelName);

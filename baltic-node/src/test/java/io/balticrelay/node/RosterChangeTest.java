@@ -214,6 +214,43 @@ final class RosterChangeTest extends OfflineChannelFixture {
     assertThat(isReadable(intruder, member, secret)).isFalse();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void authorityAttestationCoversNoLaterAddition(boolean isFormerMember) throws IOException {
+    NodeEngine member = startMember("member");
+    NodeEngine intruder = isFormerMember ? startMember("intruder") : startFollower("intruder");
+    copyAllStatements(creator, member);
+    BalticNode node = new BalticNode(member);
+    awaitResult(node.applyAttestation(signAttestation(node, Authority.fromSeed(1))));
+    revokeCreator(member);
+    if (isFormerMember) {
+      setMember(getId(intruder), false);
+    }
+    setMember(getId(intruder), true);
+    copyAllStatements(creator, intruder);
+    revokeCreator(intruder);
+
+    copyAllStatements(intruder, member);
+
+    assertThat(getMembers(member).members()).containsExactly(getId(member));
+    assertThat(awaitResult(node.createAttestationRequests(getId(creator)))).isEmpty();
+  }
+
+  @Test
+  void attestationOfAnotherAuthorityIsRefused() {
+    setMember(OTHER_ID, true);
+    BalticNode node = new BalticNode(creator);
+    String attestation = signAttestation(node, Authority.fromSeed(2));
+
+    assertThatThrownBy(() -> awaitResult(node.applyAttestation(attestation)))
+        .hasMessageContaining("has not signed this attestation");
+  }
+
+  private String signAttestation(BalticNode node, Authority authority) {
+    String request = awaitResult(node.createAttestationRequests(getId(creator))).get(0);
+    return AuthorityAttestations.signAttestation(authority, getId(creator), request);
+  }
+
   @Test
   void additionThatAnotherMemberHadBeforeTheRevocationCounts() throws IOException {
     NodeEngine stale = startMember("stale");

@@ -1,8 +1,10 @@
 package io.balticrelay.cli.device;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.balticrelay.cli.ExitCodes;
 import io.balticrelay.cli.http.Json;
 import io.balticrelay.node.Addresses;
+import io.balticrelay.node.AuthorityAttestations;
 import io.balticrelay.node.NodeConfiguration;
 import io.balticrelay.node.Revocations;
 import io.balticrelay.node.identity.Authority;
@@ -221,10 +223,33 @@ public final class DeviceCommand {
       }
       return;
     }
+    if (!authority.isRevoked(member)) {
+      attestAdditions(client, authority, member);
+    }
     client.postText("/v1/revocations", revocation);
     markRevoked(authority, member);
     submission.requireConfirmation(client, "/v1/revocations", "revocation");
     json.printResult("revoked member " + member, fields);
+  }
+
+  /**
+   * Attests the additions by {@code member} that the node has. A failure prevents no revocation.
+   */
+  private static void attestAdditions(ApiClient client, Authority authority, MemberId member) {
+    try {
+      for (JsonNode request :
+          client.sendRequest("GET", "/v1/attestation-requests/" + member).path("requests")) {
+        client.postText(
+            "/v1/attestations",
+            AuthorityAttestations.signAttestation(authority, member, request.asText()));
+      }
+    } catch (IOException | IllegalArgumentException e) {
+      System.err.println(
+          "cannot attest the rosters of the private channels that member "
+              + member
+              + " administers; run 'baltic channel set-administrator' for each: "
+              + ExitCodes.describeFailure(e));
+    }
   }
 
   private static void markRevoked(Authority authority, MemberId member) throws IOException {

@@ -42,6 +42,17 @@ final class PrivateChannelRoutes {
         (exchange, path) ->
             exchange.sendEmptyWhenComplete(
                 node.applyAppointment(path.get(0), exchange.getBodyText())));
+    router.addRoute(
+        "GET",
+        "/v1/attestation-requests/{member}",
+        (exchange, path) ->
+            exchange.sendJsonWhenComplete(
+                node.createAttestationRequests(MemberId.parse(path.get(0)))
+                    .thenApply(requests -> Json.createObject("requests", requests))));
+    router.addBodyRoute(
+        "/v1/attestations",
+        (exchange, path) ->
+            exchange.sendEmptyWhenComplete(node.applyAttestation(exchange.getBodyText())));
   }
 
   private static Map<String, Object> describeMembers(ChannelMembers members) {
