@@ -1,7 +1,6 @@
-# `returning_member_stops_streams` (open)
+# A returning member stopped the streams of two added ones
 
-- **Found by:** The tester of the second private-channel fixes, a model.
-- **How it showed:** A member is offline during two additions and the administrator's revocation; its first post then stops the streams of both added members. The added members have followed and posted before the revocation. With every member online, they read neither the returning member's saved post nor each other's later one. In the control run, the member stays online.
-- **Cause, by reading:** The returning member gets the revocation before the additions, and attests a roster without them. Attestations.followChains starts from that alone, so it voids both and grants them no key, while their own rosters keep all three.
-- **Fix:** None has been tried. The tester proposes: Bound the valid additions by the revocation itself, for example by the roster version of the node that applies it.
-- **Test:** The script `access/returning_member_stops_streams`, an expected failure.
+- **Found by** the tester of the second private-channel fixes, a model (`access/returning_member_stops_streams`). A member was offline during two additions
+  and the administrator's revocation. The added members then read neither its saved post nor each other's later one.
+- **Cause:** it got the revocation first, voided both additions and granted them no key, while their own rosters kept all three.
+- **Fix, cost, limit and tests:** those of [`revocation_splits_members`](bug-revocation-splits-members.md).

@@ -1,11 +1,18 @@
-# A revocation voids an addition that the other members have missed
+# A revocation voided an addition that the other members had missed
 
-The bug is open. The private channels' tester, a model, found it with `access/revocation_splits_members`. It is the cost of
-[attestations](bug-revoked-administrator-adds-member.md), which stay, because the leak that they close is worse. Nothing is lost: a new administrator's
-`add-member` gives the device every key (`RosterChangeTest#successorReadmitsADeviceWhoseAdditionItHasMissed`).
+- **Found by** the private channels' tester, a model (`access/revocation_splits_members`), as a regression of
+  [attestations](bug-revoked-administrator-adds-member.md). The added device reported `removed`, and got no later key.
+- **Cause:** a link compares revocations before statements, so a returning member attests its old roster. Nothing showed it that the addition was the earlier one.
+- **Fix:** `device revoke --data` first asks its node for the device's additions in each open private channel, and the authority signs them
+  (`AuthorityAttestations`). Each member accepts those. The statement needs only the channel's id, so a mere carrier will do. A node that has the revocation
+  lists nothing, and an authority that has recorded it asks for nothing, so a repeated command attests no late addition.
+- **Rejected, by reasoning:** attestations by carriers, or by several added devices. In `revoked_administrator_adds_member`, they would attest
+  the late addition. A cutoff time or version, which the revoked device chooses.
+- **Cost:** one statement of up to 2 KB for each channel, and two HTTP routes. If those fail, as on an earlier build, the command warns and revokes.
+- **Tests:** `PrivateKeyDurabilityTest#returningMemberAcceptsAnAdditionThatTheRevokingNodeHad`; `RosterChangeTest#authorityAttestationCoversNoLaterAddition` guards the leak.
 
-- **Cause:** a link compares revocations before statements, so a returning member attests its old roster.
-- **Attempt:** the two members used to disagree, and the added one waited at `awaiting_key`. They [now agree](bug-void-addition-delivers-posts.md), and it reports `removed`.
-- **Rejected, by reasoning:** attestations by carriers. In `revoked_administrator_adds_member`, a contact that has missed the revocation would attest
-  the late addition, and the member would have the same statements as here. The times of attestations would let a slow clock cause a leak.
-- **What would work:** the authority signs the roster with the revocation. That is what `set-administrator` does; `device revoke` does not know the channels' names.
+## What stays open
+
+The split remains if the revoking node lacks the addition, has only a closed archive of the channel, or if the revocation is only printed
+(`#returningMemberAcceptsAnAdditionThatTheRevokingNodeLacked`, expected to fail). The member then has the same statements as after a late addition.
+Nothing is lost: a new administrator's `add-member` gives the device every key (`RosterChangeTest#successorReadmitsADeviceWhoseAdditionItHasMissed`).

@@ -150,6 +150,11 @@ final class PrivateChannels implements PrivacyPolicy, AutoCloseable {
     }
   }
 
+  @Nullable PrivateReader findReader(String name) {
+    PrivateChannel channel = channelsByName.get(name);
+    return channel == null ? null : channel.getReader();
+  }
+
   void releaseAuthor(MemberId author) {
     channelsByName.values().forEach(channel -> channel.getReader().releaseAuthor(author));
   }

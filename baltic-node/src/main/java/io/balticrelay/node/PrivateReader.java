@@ -14,6 +14,7 @@ import io.balticrelay.store.ChannelReader;
 import io.balticrelay.store.StoredMessage;
 import java.nio.ByteBuffer;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
@@ -247,6 +248,19 @@ final class PrivateReader {
     return !roster.isMember(self)
         && message.offset() <= comparedOffset
         && (header == null || header.keyEpoch() - 1 <= roster.getHighestSignedVersion());
+  }
+
+  boolean isFormerMember() {
+    ChannelRoster roster = keyRingSupplier.get().getRoster();
+    return roster.isListed(self) && !roster.isMember(self);
+  }
+
+  /** Returns the present and the former members. */
+  List<MemberId> getListedDevices() {
+    ChannelRoster roster = keyRingSupplier.get().getRoster();
+    List<MemberId> devices = roster.getMembers();
+    devices.addAll(roster.getFormerMembers());
+    return devices;
   }
 
   /** Returns the keys that this device lacks and that it, or a reader, waits for. */

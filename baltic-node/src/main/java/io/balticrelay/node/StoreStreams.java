@@ -32,6 +32,10 @@ final class StoreStreams implements ChannelStreams {
   private final Set<ChannelId> channelsAwaitingKey = ConcurrentHashMap.newKeySet();
   private final Map<ChannelId, StoredMessage> blockingMessages = new ConcurrentHashMap<>();
   private final Map<ChannelId, Long> versions = new ConcurrentHashMap<>();
+
+  /** For each unchanged channel, the offset for which {@link #hasReadableFeed} was last false. */
+  private final Map<ChannelId, Long> unreadableTailOffsets = new ConcurrentHashMap<>();
+
   private volatile Map<ChannelId, String> stepNames = Map.of();
 
   /**
@@ -74,6 +78,11 @@ final class StoreStreams implements ChannelStreams {
   }
 
   void invalidateChannel(ChannelId channel) {
+    incrementVersion(channel);
+    unreadableTailOffsets.remove(channel);
+  }
+
+  private void incrementVersion(ChannelId channel) {
     if (followedChannels.findName(channel) != null) {
       versions.merge(channel, 1L, Long::sum);
     }
@@ -176,7 +185,7 @@ final class StoreStreams implements ChannelStreams {
       if (name != null && privateChannels.isPending(name, message)) {
         channelsAwaitingKey.add(channel);
         blockingMessages.put(channel, message);
-        invalidateChannel(channel);
+        incrementVersion(channel);
         break;
       }
       StreamEntry entry =
@@ -249,6 +258,53 @@ final class StoreStreams implements ChannelStreams {
   }
 
   @Override
+  public boolean isAfterRemoval(ChannelId channel, long offset) {
+    String name = stepNames.get(channel);
+    return name != null
+        && getReader(channel).read(offset - 1, 1, Integer.MAX_VALUE).stream()
+            .anyMatch(
+                message ->
+                    privateChannels.isPending(name, message)
+                        && privateChannels.isExcluded(name, message));
+  }
+
+  @Override
+  public boolean isFormerMember(ChannelId channel) {
+    PrivateReader reader = findPrivateReader(channel);
+    return reader != null && reader.isFormerMember();
+  }
+
+  private @Nullable PrivateReader findPrivateReader(ChannelId channel) {
+    String name = stepNames.get(channel);
+    return name == null || unopenedChannels.contains(channel)
+        ? null
+        : privateChannels.findReader(name);
+  }
+
+  @Override
+  public boolean hasReadableFeed(ChannelId channel, long afterOffset) {
+    PrivateReader reader = findPrivateReader(channel);
+    if (reader == null || unreadableTailOffsets.getOrDefault(channel, ABSENT) == afterOffset) {
+      return false;
+    }
+    long version = getVersion(channel);
+    for (MemberId author : reader.getListedDevices()) {
+      long offset = findNextOffset(channel, author, afterOffset);
+      if (offset != ABSENT
+          && getReader(channel).read(offset - 1, 1, Integer.MAX_VALUE).stream()
+              .anyMatch(
+                  message -> !reader.openPost(author, message.toPost(), offset).isPending())) {
+        return true;
+      }
+    }
+    unreadableTailOffsets.put(channel, afterOffset);
+    if (getVersion(channel) != version) {
+      unreadableTailOffsets.remove(channel);
+    }
+    return false;
+  }
+
+  @Override
   public long findNextOffset(ChannelId channel, MemberId author, long afterOffset) {
     return unopenedChannels.contains(channel)
         ? afterOffset + 1
@@ -260,9 +316,7 @@ final class StoreStreams implements ChannelStreams {
     if (unopenedChannels.contains(dependency.channel())) {
       return List.of(ABSENT);
     }
-    List<Long> offsets = new ArrayList<>(findOffsets(author, dependency));
-    offsets.replaceAll(offset -> isUnreadable(dependency.channel(), offset) ? SKIPPED : offset);
-    return offsets;
+    return findOffsets(author, dependency);
   }
 
   private List<Long> findOffsets(MemberId author, Dependency dependency) {

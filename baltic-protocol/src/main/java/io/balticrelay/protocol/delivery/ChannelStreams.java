@@ -64,6 +64,21 @@ public interface ChannelStreams {
     return false;
   }
 
+  /** Returns whether this device's removal from {@code channel} makes {@code offset} unreadable. */
+  default boolean isAfterRemoval(ChannelId channel, long offset) {
+    return false;
+  }
+
+  /** Returns whether this device is a former member of the private {@code channel}. */
+  default boolean isFormerMember(ChannelId channel) {
+    return false;
+  }
+
+  /** Returns whether some author's first message after {@code afterOffset} has its key. */
+  default boolean hasReadableFeed(ChannelId channel, long afterOffset) {
+    return false;
+  }
+
   /** Returns the offset of the next unpruned message of {@code author}, or {@link #ABSENT}. */
   long findNextOffset(ChannelId channel, MemberId author, long afterOffset);
 

@@ -45,6 +45,9 @@ final class HeldRun {
   /** The cached lookup of that dependency. */
   @Nullable Lookup lookup;
 
+  /** The cached result of {@link ChannelStreams#isAfterRemoval} for the first message. */
+  @Nullable RemovalCheck removalCheck;
+
   HeldRun(ChannelId channel, long afterOffset) {
     this.channel = channel;
     this.afterOffset = afterOffset;
@@ -78,4 +81,7 @@ final class HeldRun {
 
   /** A result of {@link ChannelStreams#findDependency}, and the version for which it is valid. */
   record Lookup(long version, List<Long> offsets) {}
+
+  /** A result of {@link ChannelStreams#isAfterRemoval}, and the version for which it is valid. */
+  record RemovalCheck(long version, boolean isAfterRemoval) {}
 }

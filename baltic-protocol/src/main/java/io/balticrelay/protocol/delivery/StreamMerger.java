@@ -32,6 +32,9 @@ import org.jspecify.annotations.Nullable;
  * other channels are complete and none of its author's other messages can be delivered: those that
  * were posted after it depend on it, so they cannot.
  *
+ * <p>A former member of a private channel holds its unreadable messages if readable ones follow. A
+ * run that starts with one is <i>suspended</i>: it delays nothing until the member is added again.
+ *
  * <p>The state grows with the feeds that have held messages, and not with the messages. Not
  * thread-safe.
  */
@@ -138,10 +141,14 @@ public final class StreamMerger {
   /** Returns the number of held messages of each channel that has any. */
   public Map<ChannelId, Long> countHeldMessages() {
     Map<ChannelId, Long> counts = new TreeMap<>();
-    runsByAuthor
-        .values()
-        .forEach(
-            runs -> runs.forEach(run -> counts.merge(run.channel, run.messageCount, Long::sum)));
+    runsByAuthor.forEach(
+        (author, runs) -> {
+          for (HeldRun run : runs) {
+            if (!isSuspended(author, run)) {
+              counts.merge(run.channel, run.messageCount, Long::sum);
+            }
+          }
+        });
     return counts;
   }
 
@@ -154,7 +161,9 @@ public final class StreamMerger {
     runsByAuthor.forEach(
         (heldAuthor, runs) -> {
           if (author == null || author.equals(heldAuthor)) {
-            runs.forEach(run -> run.releasedOffset = run.lastOffset);
+            runs.stream()
+                .filter(run -> !isSuspended(heldAuthor, run))
+                .forEach(run -> run.releasedOffset = run.lastOffset);
           }
         });
   }
@@ -302,13 +311,63 @@ public final class StreamMerger {
           pendingAuthors.add(entry.author());
         }
       }
-      if (!entries.isEmpty()) {
+      if (!entries.isEmpty() || suspendMessages(channel)) {
         return true;
       }
       stoppedChannels.add(channel);
       hasDamage |= !streams.isAwaitingKey(channel);
     }
     return false;
+  }
+
+  /** Scans past unreadable messages of a former member. Returns whether there were any. */
+  private boolean suspendMessages(ChannelId channel) {
+    long startOffset = getScanOffset(channel);
+    if (!streams.isFormerMember(channel) || !streams.hasReadableFeed(channel, startOffset)) {
+      return false;
+    }
+    long endOffset = Math.min(startOffset + READ_BATCH_SIZE, streams.getLastOffset(channel));
+    for (long offset = startOffset + 1; offset <= endOffset; offset++) {
+      StreamEntry position =
+          streams.isAfterRemoval(channel, offset) ? streams.findPosition(channel, offset) : null;
+      if (position == null) {
+        break;
+      }
+      scanPositions.put(
+          channel,
+          new ScanPosition(
+              offset, position.prefixHash(), getScanPosition(channel).timestampMillis()));
+      holdMessage(position, MAX_FEED_RUN_COUNT, false);
+      scannedCount++;
+    }
+    return getScanOffset(channel) > startOffset;
+  }
+
+  /** A suspended run also suspends the later runs of its feed, which may depend on it. */
+  private boolean isSuspended(MemberId author, HeldRun run) {
+    return streams.isFormerMember(run.channel)
+        && getRuns(author).stream()
+            .anyMatch(
+                other ->
+                    other.channel.equals(run.channel)
+                        && other.lastOffset <= run.lastOffset
+                        && startsAfterRemoval(author, other));
+  }
+
+  private boolean startsAfterRemoval(MemberId author, HeldRun run) {
+    if (!run.buffer.isEmpty()) {
+      return false;
+    }
+    long version = streams.getVersion(run.channel);
+    if (run.removalCheck == null || run.removalCheck.version() != version) {
+      long offset = streams.findNextOffset(run.channel, author, run.afterOffset);
+      run.removalCheck =
+          new HeldRun.RemovalCheck(
+              version,
+              run.containsOffset(run.channel, offset)
+                  && streams.isAfterRemoval(run.channel, offset));
+    }
+    return run.removalCheck.isAfterRemoval();
   }
 
   private long getScanOffset(ChannelId channel) {
@@ -417,7 +476,11 @@ public final class StreamMerger {
   /** Returns the author's runs in followed channels, with their first messages if readable. */
   private List<HeldRun> fillBuffers(MemberId author) {
     List<HeldRun> runs = new ArrayList<>(getRuns(author));
-    runs.removeIf(run -> !channels.contains(run.channel) || !fillBuffer(author, run));
+    runs.removeIf(
+        run ->
+            !channels.contains(run.channel)
+                || isSuspended(author, run)
+                || !fillBuffer(author, run));
     return runs;
   }
 
@@ -584,15 +647,19 @@ public final class StreamMerger {
   private DependencyState checkOffset(
       MemberId author, HeldRun run, Dependency dependency, long offset) {
     ChannelId channel = dependency.channel();
-    if (offset == ChannelStreams.SKIPPED || (offset == ChannelStreams.ABSENT && isReleased(run))) {
+    if (offset == ChannelStreams.SKIPPED
+        || (offset == ChannelStreams.ABSENT && isReleased(run))
+        || (offset > getScanOffset(channel) && streams.isUnreadable(channel, offset))) {
       return checkPredecessors(author, run, dependency);
     }
     if (offset == ChannelStreams.ABSENT || offset > getScanOffset(channel)) {
       return DependencyState.AWAITED;
     }
-    return findRun(author, channel, offset) == null
-        ? DependencyState.DELIVERED
-        : DependencyState.HELD;
+    HeldRun containingRun = findRun(author, channel, offset);
+    if (containingRun != null && isSuspended(author, containingRun)) {
+      return checkPredecessors(author, run, dependency);
+    }
+    return containingRun == null ? DependencyState.DELIVERED : DependencyState.HELD;
   }
 
   /** Returns the state of the messages that precede a skipped {@code dependency} in its feed. */
@@ -609,6 +676,7 @@ public final class StreamMerger {
     for (HeldRun run : getRuns(author)) {
       if (run != waiting
           && run.channel.equals(dependency.channel())
+          && !isSuspended(author, run)
           && (run.buffer.isEmpty() || run.buffer.getFirst().sequence() < dependency.sequence())) {
         return DependencyState.HELD;
       }
@@ -728,6 +796,7 @@ public final class StreamMerger {
     run.messageCount--;
     run.dependencyIndex = 0;
     run.lookup = null;
+    run.removalCheck = null;
     if (offset == run.lastOffset) {
       getRuns(author).remove(run);
       runsByAuthor.remove(author, List.of());

@@ -13,6 +13,7 @@ import io.balticrelay.node.Message;
 import io.balticrelay.node.PostReceipt;
 import io.balticrelay.node.Subscription;
 import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.message.Dependency;
 import io.balticrelay.protocol.message.Post;
 import io.balticrelay.testbed.workload.Event;
 import io.balticrelay.testing.ExpectedFailure;
@@ -25,6 +26,7 @@ import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -554,6 +556,84 @@ class PrivateKeyDurabilityTest {
     assertThat(messages).hasSize(3);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"none", "close", "kill"})
+  void removedMembersDeviceStreamHasEachReadablePostOnce(String restart) throws IOException {
+    storeUnreadablePostBeforeAReadableOne();
+    for (Device author : List.of(creator, newcomer)) {
+      world.awaitResult(
+          author.getNode().postMessage("open", "open".getBytes(StandardCharsets.UTF_8)).saved());
+    }
+    world.runFor(SETTLE_MILLIS);
+
+    List<Message> messages = readDeviceStream(member, Cursor.START);
+    assertThat(decodeTexts(messages.subList(0, 2)))
+        .containsExactlyInAnyOrder("creator-1", "newcomer-1");
+    assertThat(decodeTexts(messages)).hasSize(4).endsWith("open", "open");
+    assertThat(world.awaitResult(member.getNode().getStatus()).channels().get(channel).heldCount())
+        .isZero();
+
+    if (restart.equals("close")) {
+      member.closeProcess();
+    } else if (restart.equals("kill")) {
+      member.killProcess();
+    }
+    member.bringOnline();
+    Cursor cursor = messages.get(3).cursor();
+    assertThat(readDeviceStream(member, cursor)).isEmpty();
+    addMember(member);
+    assertThat(decodeTexts(readDeviceStream(member, cursor)))
+        .containsExactlyInAnyOrder("creator-2", "newcomer-2");
+  }
+
+  @Test
+  @ExpectedFailure("a channel's stream waits at a post that a new addition would make readable")
+  void removedMembersChannelStreamHasEachReadablePost() {
+    storeUnreadablePostBeforeAReadableOne();
+
+    assertThat(readTexts(member)).containsExactlyInAnyOrder("creator-1", "newcomer-1");
+  }
+
+  /** Lets {@code member} fetch two feeds, each with a post from before and after its removal. */
+  private void storeUnreadablePostBeforeAReadableOne() {
+    for (Device device : List.of(creator, member, newcomer)) {
+      addMember(device);
+      world.awaitResult(device.getNode().followChannel("open"));
+      followChannel(device);
+    }
+    member.setDisconnected(true);
+    saveText(creator, "creator-1");
+    saveText(newcomer, "newcomer-1");
+    world.awaitResult(creator.getNode().removeChannelMember(channel, member.id));
+    saveText(creator, "creator-2");
+    saveText(newcomer, "newcomer-2");
+    member.setDisconnected(false);
+    world.runFor(SETTLE_MILLIS);
+  }
+
+  private List<Message> readDeviceStream(Device reader, Cursor cursor) {
+    try (Subscription stream = reader.getNode().subscribeAll(cursor)) {
+      return world.awaitResult(stream.readAvailable());
+    }
+  }
+
+  @Test
+  @ExpectedFailure("a dependency has the tag of the private post, which each carrier can compute")
+  void carrierCannotMatchAnAliasToItsChannel() {
+    followChannel(newcomer);
+    for (Device device : List.of(creator, newcomer)) {
+      world.awaitResult(device.getNode().followChannel("open"));
+    }
+    saveText(creator, "secret");
+    world.awaitResult(creator.getNode().postMessage("open", new byte[1]).saved());
+    world.runFor(SETTLE_MILLIS);
+
+    Post openPost = newcomer.getVirtualNode().readLastPost("open");
+    assertThat(Objects.requireNonNull(openPost.header()).dependencies())
+        .extracting(Dependency::tag)
+        .doesNotContain(newcomer.getVirtualNode().readLastPost(channel).getTag());
+  }
+
   /** The author cannot tell its first connection from one in which nobody has been removed. */
   @Test
   void shortConnectionToAReplacedAdministratorDisclosesNoPost() {
@@ -826,10 +906,14 @@ class PrivateKeyDurabilityTest {
 
   private List<String> readTexts(Device reader) {
     try (Subscription stream = reader.getNode().subscribe(channel, Cursor.START)) {
-      return world.awaitResult(stream.readAvailable()).stream()
-          .map(message -> new String(message.copyPayload(), StandardCharsets.UTF_8))
-          .toList();
+      return decodeTexts(world.awaitResult(stream.readAvailable()));
     }
+  }
+
+  private static List<String> decodeTexts(List<Message> messages) {
+    return messages.stream()
+        .map(message -> new String(message.copyPayload(), StandardCharsets.UTF_8))
+        .toList();
   }
 
   private static List<Path> listFiles(Path root) throws IOException {
