@@ -8,7 +8,7 @@ Got: The returning member lists the added one as a former member and withholds t
     access=removed, and its own post gets 403. The control run keeps the first member online for the addition.
 Cause: Since e40f70d6, Attestations.findAttestedMembers follows only the chains from the own attestation. A link compares revocations
     before statements, so a returning member attests its old roster, however long before the revocation the addition had spread.
-Fix: device revoke first signs the additions that its node has (AuthorityAttestations).
+Fix: device revoke first signs the additions that its node has (AuthorityAttestations). The script passes only if the contact is a holder.
 """
 
 import sys
