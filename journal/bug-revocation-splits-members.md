@@ -9,6 +9,8 @@
 - **Rejected, by reasoning:** attestations by carriers, or by several added devices. In `revoked_administrator_adds_member`, they would attest
   the late addition. A cutoff time or version, which the revoked device chooses.
 - **Cost:** one statement of up to 2 KB for each channel, and two HTTP routes. If those fail, as on an earlier build, the command warns and revokes.
+- **Why the routes are needed:** only the command has the authority's key, and only the node has the additions. The existing routes for rosters and statements take
+  a followed channel's name, which a carrier lacks, and none returns the version of each addition, without which a late readmission would count.
 - **Tests:** `PrivateKeyDurabilityTest#returningMemberAcceptsAnAdditionThatTheRevokingNodeHad`; `RosterChangeTest#authorityAttestationCoversNoLaterAddition` guards the leak.
 
 ## What stays open
