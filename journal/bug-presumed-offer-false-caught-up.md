@@ -7,4 +7,4 @@
 - **Fix:** The state stays `unknown` while such a peer is not compared, and another member has announced the same head.
 - **Rejected, by reasoning:** taking the presumed offer as evidence. One faulty member could copy a correct one's status and list false heads.
 - **Cost:** `caughtUp` waits for that comparison or the messages.
-- **Test:** The first case of `ManyChannelsTest.memberWith512ChannelsSavesAPostOver250KbitPerSecond`, which depends on the simulation's timing. There is no directed test.
+- **Test:** `UnverifiedOfferTest.awaitsComparisonOfPeerWhoseStatusImpliesAnOfferedHead`, which is `current` after 15 s without the fix.

@@ -21,6 +21,7 @@ public final class Link {
 
   private long scheduledBytes;
   private long previewMillis;
+  private long backlogDeliveryMillis = -1;
 
   // The live bytes that were queued at a time, followed by the pushes since then.
   private long markMillis = -1;
@@ -69,6 +70,16 @@ public final class Link {
       pushedBytesAfterMark = 0;
     }
     return nowMillis - markMillis;
+  }
+
+  /** Returns when the neighbor last delivered a part of any channel's backlog, or -1. */
+  public long getBacklogDeliveryMillis() {
+    return backlogDeliveryMillis;
+  }
+
+  /** Records a requested range that was verified and appended to a channel that is not current. */
+  public void recordBacklogDelivery(long nowMillis) {
+    backlogDeliveryMillis = nowMillis;
   }
 
   public void recordPush(int byteCount) {

@@ -87,7 +87,7 @@ final class OfferEvidence {
         }
         if (feed.isOfferedByAnotherMember(offer)) {
           evidence.addHead(offer.peer, offer.head);
-        } else if (missingFeeds.getAnnouncer(offer.peer).verifiedMillis >= 0
+        } else if (getVerifiedMillis(offer.peer) >= 0
             && BacklogEvidence.getEvidenceSequence(offer.peer, offer.head)
                 == offer.head.sequence()) {
           headsBySource
@@ -98,6 +98,15 @@ final class OfferEvidence {
     }
     headsBySource.forEach(this::retainHeads);
     writeState();
+  }
+
+  /**
+   * Also counts other channels, since their responses share the link and may precede this one's.
+   */
+  private long getVerifiedMillis(ChannelPeer source) {
+    return Math.max(
+        missingFeeds.getAnnouncer(source).verifiedMillis,
+        source.getLink().getBacklogDeliveryMillis());
   }
 
   private void retainHeads(MemberId source, List<FeedPosition> heads) {
@@ -140,7 +149,7 @@ final class OfferEvidence {
   /** A large message may take longer than an offer's lifetime. A current peer overrides that. */
   private boolean mayBeSending(ChannelPeer source) {
     Announcer announcer = missingFeeds.getAnnouncer(source);
-    long progressMillis = Math.max(announcer.verifiedMillis, announcer.lastDeliveryMillis);
+    long progressMillis = Math.max(getVerifiedMillis(source), announcer.lastDeliveryMillis);
     return announcer.expiredCount > 0
         && context.getTimeMillis() - progressMillis < SLOW_SOURCE_TIMEOUT_MILLIS
         && channel.countPeers(

@@ -230,6 +230,9 @@ final class RangeVerifier {
       }
     }
     if (result == ChannelLog.AppendResult.APPENDED) {
+      if (incoming.origin() != IncomingRange.Origin.PUSH && !channel.isCaughtUp()) {
+        incoming.sender().getLink().recordBacklogDelivery(context.getTimeMillis());
+      }
       onAppended.accept(incoming);
       missingFeeds.refreshFeed(incoming.getRange().author());
       if (incoming.origin() == IncomingRange.Origin.CATCH_UP
