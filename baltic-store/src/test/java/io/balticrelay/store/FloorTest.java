@@ -113,6 +113,21 @@ class FloorTest extends SmallStoreFixture {
   }
 
   @Test
+  void reportsSequenceBelowFloorOnlyOnceItsGapIsDurable() {
+    store.getLog().addFloor(feed.get(9).toFloor().withReason(FeedFloor.Reason.PRUNED), true);
+    ChannelReader reader = store.getReader();
+    assertThat(reader.getMessageCount()).isZero();
+    assertThat(reader.findOffset(CAROL, 10)).isEqualTo(ChannelReader.ABSENT);
+    assertThat(reader.findOffset(CAROL, 10, 0)).isEqualTo(ChannelReader.ABSENT);
+
+    assertThat(store.syncStore()).isNull();
+
+    assertThat(reader.isGap(1)).isTrue();
+    assertThat(reader.findOffset(CAROL, 10)).isEqualTo(ChannelReader.BELOW_FLOOR);
+    assertThat(reader.findOffset(CAROL, 10, 0)).isEqualTo(ChannelReader.BELOW_FLOOR);
+  }
+
+  @Test
   void keepsHeadOfBranchThatIsNewerThanFloorAboveIt() {
     TestMessage restored = TestMessage.createAt(CAROL, null, 100, 100);
     store.appendSingly(List.of(restored));

@@ -11,6 +11,7 @@ import io.balticrelay.node.Message;
 import io.balticrelay.node.Subscription;
 import io.balticrelay.protocol.channel.FetchPriority;
 import io.balticrelay.testbed.fleet.FileTrees;
+import io.balticrelay.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -75,6 +76,25 @@ class ResumeAfterIdTest {
     assertRefusal();
   }
 
+  @Test
+  @ExpectedFailure("the request is identical to that of a reader of the restored directory")
+  void refusesOffsetThatRestoredDirectoryHasServedToAnotherReader() throws IOException {
+    restoreDirectoryAndReadMessages();
+
+    assertRefusal();
+  }
+
+  @Test
+  void acceptsIdenticalRequestFromReaderOfRestoredDirectory() throws IOException {
+    Message refetched = restoreDirectoryAndReadMessages().get(1);
+
+    assertThat(refetched.offset()).isEqualTo(second.offset());
+    assertThat(refetched.id()).isEqualTo(second.id());
+    assertThat(resumeAfter(refetched)).extracting(Message::offset).containsExactly(3L);
+    assertThatThrownBy(() -> readMessages(reader.getNode().subscribe(CHANNEL, second.cursor())))
+        .isInstanceOf(BalticException.class);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void recordsHistoryPagesAndAcceptedResumes(boolean isPage) throws IOException {
@@ -100,6 +120,12 @@ class ResumeAfterIdTest {
     fetchPosts(0, 1, 2);
 
     assertThat(resumeAfter(second)).extracting(Message::offset).containsExactly(3L);
+  }
+
+  private List<Message> restoreDirectoryAndReadMessages() throws IOException {
+    Device.copyTree(world.directory.resolve("backup"), reader.directory);
+    fetchPosts(2, 1, 0);
+    return readMessages(reader.getNode().subscribe(CHANNEL, Cursor.START));
   }
 
   private void fetchPosts(int... authorIndexes) {
