@@ -177,6 +177,21 @@ class CommandOutcomeIT {
   }
 
   @Test
+  void retireFailsOnTheOnlyCopyOfARevocation() throws Exception {
+    Node lostDevice = fleet.startNode("lost", "--offline");
+    fleet.startNode("phone", "--offline");
+    String[] arguments = "retire --data phone --timeout-s 0".split(" ");
+    fleet.runSuccessfully("retire", "--data", "phone");
+    fleet.runCommand(
+        ("device revoke --deployment authority --data phone " + lostDevice.id()).split(" "));
+
+    Result result = fleet.runCommand(arguments);
+
+    assertThat(result.exitCode()).isEqualTo(1);
+    assertThat(result.error()).contains("revocations");
+  }
+
+  @Test
   void anEmptyVersionFileIsReportedWithoutAStackTrace() throws Exception {
     String[] arguments = "channel set-retention --deployment authority crew --days 30".split(" ");
     fleet.runSuccessfully(arguments);

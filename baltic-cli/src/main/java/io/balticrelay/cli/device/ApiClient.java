@@ -62,6 +62,11 @@ final class ApiClient {
     return baseUrl + "/#token=" + encodeComponent(token);
   }
 
+  /** Returns whether another member confirms the statements that were posted to {@code path}. */
+  boolean isConfirmed(String path) throws IOException {
+    return sendRequest("GET", path + "/confirmation").path("confirmed").asBoolean();
+  }
+
   JsonNode getStatus() throws IOException {
     return sendRequest("GET", "/v1/status");
   }

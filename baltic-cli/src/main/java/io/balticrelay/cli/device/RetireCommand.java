@@ -45,6 +45,14 @@ public final class RetireCommand implements Callable<Integer> {
         throw new IOException("the node has restarted; run 'baltic retire' again");
       }
       List<Finding> obstacles = StatusChecks.checkRetirement(status);
+      if (obstacles.isEmpty() && !client.isConfirmed("/v1/revocations")) {
+        obstacles =
+            List.of(
+                Finding.createWarning(
+                    "revocations",
+                    "no linked member has confirmed this device's revocations",
+                    "Connect the node, or repeat 'baltic device revoke' through another."));
+      }
       if (obstacles.isEmpty()) {
         String text = "other members hold everything; the device can be retired";
         json.printResult(text, Json.createObject("result", text));

@@ -22,7 +22,7 @@ final class StatementSubmission {
 
   /** Fails unless another member has received the statement that was posted to {@code path}. */
   void requireConfirmation(ApiClient client, String path, String description) throws IOException {
-    if (!client.sendRequest("GET", path + "/confirmation").path("confirmed").asBoolean()) {
+    if (!client.isConfirmed(path)) {
       throw new IOException(
           "the "
               + description

@@ -29,8 +29,8 @@ final class AccessControl {
   private final ExpiringSet<MemberId> rejectedMembers;
   private @Nullable RevocationExchange exchange;
 
-  /** Whether the last call of {@link #applyRevocation} has named this device. */
-  private boolean isOwnRevocationLast;
+  /** The size of the set when a peer last reported an equal one. The set only grows. */
+  private long confirmedCount;
 
   private boolean hasReceivedNotice;
 
@@ -61,11 +61,23 @@ final class AccessControl {
   }
 
   /**
-   * Returns whether the last applied revocation is this device's own, and a peer has returned that
-   * one. Such a peer closes the link instead of reporting its set.
+   * Returns whether a peer has returned this device's revocation, and peers had all others before.
+   * Such a peer closes the link instead of reporting its set.
    */
   boolean isOwnRevocationConfirmed() {
-    return hasReceivedNotice && isOwnRevocationLast;
+    return hasReceivedNotice && revocations.getSummary().count() <= confirmedCount + 1;
+  }
+
+  /** Returns whether the peer of one of {@code links} has reported this set, and records that. */
+  boolean recordConfirmation(Iterable<ActiveLink> links) {
+    SetSummary summary = revocations.getSummary();
+    for (ActiveLink link : links) {
+      if (link.getDescriptor().revocations().equals(summary)) {
+        confirmedCount = summary.count();
+        return true;
+      }
+    }
+    return false;
   }
 
   RevocationExchange getExchange() {
@@ -100,7 +112,6 @@ final class AccessControl {
 
   void applyRevocation(Revocation revocation) {
     onMembersRevoked(revocations.addRevocations(List.of(revocation)));
-    isOwnRevocationLast = revocation.member().equals(self.getDescriptor().id());
   }
 
   void onRevocations(Session sender, List<Revocation> received) {

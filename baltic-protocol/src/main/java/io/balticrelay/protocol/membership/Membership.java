@@ -77,7 +77,7 @@ public interface Membership {
 
   /**
    * Returns whether a neighbor has reported the same revocations as this device has, or has closed
-   * its link because the latest is this device's.
+   * its link because the only further one is this device's. An empty set needs no neighbor.
    */
   boolean hasPeerWithEqualRevocations();
 

@@ -178,6 +178,7 @@ public final class MembershipService implements Membership, Overlay {
       finishHeartbeatRound();
     }
     connectivity.onTick();
+    access.recordConfirmation(activeView.getLinks());
     access.onTick();
     partitionRepair.onTick();
     hyParView.onTick(heartbeats.isLowPower());
@@ -455,15 +456,15 @@ public final class MembershipService implements Membership, Overlay {
 
   @Override
   public void applyRevocation(Revocation revocation) {
+    access.recordConfirmation(activeView.getLinks());
     access.applyRevocation(revocation);
   }
 
   @Override
   public boolean hasPeerWithEqualRevocations() {
-    return access.isOwnRevocationConfirmed()
-        || activeView.getLinks().stream()
-            .anyMatch(
-                link -> link.getDescriptor().revocations().equals(access.getRevocationSummary()));
+    return access.getRevocationSummary().count() == 0
+        || access.isOwnRevocationConfirmed()
+        || access.recordConfirmation(activeView.getLinks());
   }
 
   @Override

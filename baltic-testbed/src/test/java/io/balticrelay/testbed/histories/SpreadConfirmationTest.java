@@ -72,7 +72,18 @@ class SpreadConfirmationTest {
   }
 
   @Test
-  void revokedDeviceConfirmsNoOtherRevocation() {
+  void ownRevocationIsConfirmedAfterAnotherHasSpread() {
+    world.awaitResult(node.applyRevocation(world.authority.revokeDevice(world.devices.get(3).id)));
+    assertThat(world.awaitResult(node.confirmRevocations())).isTrue();
+
+    world.awaitResult(node.applyRevocation(world.authority.revokeDevice(world.devices.get(0).id)));
+
+    assertThat(world.awaitResult(node.confirmRevocations())).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void revokedDeviceConfirmsNoOtherRevocation(boolean isOwnRevocationLast) {
     var revocation = world.authority.revokeDevice(world.devices.get(3).id);
     BalticNode revoked = world.devices.get(2).getNode();
     world.awaitResult(revoked.disconnect());
@@ -82,7 +93,11 @@ class SpreadConfirmationTest {
     world.awaitResult(revoked.connect());
     world.runFor(10_000);
 
-    world.awaitResult(revoked.applyRevocation(revocation));
+    world.awaitResult(
+        revoked.applyRevocation(
+            isOwnRevocationLast
+                ? world.authority.revokeDevice(world.devices.get(2).id)
+                : revocation));
 
     assertThat(world.awaitResult(revoked.getStatus()).isRevoked()).isTrue();
     assertThat(world.awaitResult(revoked.confirmRevocations())).isFalse();
