@@ -6,6 +6,6 @@
   cover it wait. The protocol's own request covers all channels, so meanwhile each write starts a round by itself.
 - **Rejected.** Failing the waiting requests: a disk that is merely slow would then refuse posts that it has stored.
 - **Cost.** Up to eight blocked threads. The other channels wait 5 s once, and callbacks of different channels can then overtake each other.
-- **Left open.** No post can be `stored` while a sync of `outbox` hangs, and a hung sync of it or of `state` still stops the rounds; other members
+- **Left open.** No post can be `stored` while a sync of `outbox` hangs, and [a hung sync of it or of `state`](bug-hung-outbox-sync-stops-deliveries.md) stops acknowledgements; other members
   then take over as holders, as for a paused node. Closing the store waits for a hung sync.
 - **Test.** `HungSyncTest`.

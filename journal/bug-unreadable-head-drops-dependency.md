@@ -5,5 +5,6 @@
 - **Fix.** A fetched head needs no read. For another unreadable head, the recorded frontier stays, and the next post reads again.
 - **That was incomplete:** in history 1000000063074 a kill preceded the recording of the frontier. `UnreadHeads` now delays the signing
   until the head is read, and the post then names it.
-- **Cost and limit.** Posts in other channels stay `stored` for up to 10 s, once. After a longer error they follow only the recorded frontier.
+- **Cost and limit.** Posts in other channels stay `stored` for up to 10 s, once. After a longer error they follow only the recorded frontier,
+  which [now has every saved post](bug-long-read-error-breaks-post-order.md).
 - **Test.** `LostPostTest`.

@@ -56,7 +56,7 @@ def run_read_error_endless_refetch(lab: Lab) -> str:
         for author in authors:
             post_text(author, CHANNEL, f"after-fault-{fault_count}")
         expected_count += len(authors)
-        while (progress := get_progress(follower, CHANNEL))["messageCount"] < expected_count and time.monotonic() < deadline:
+        while ((progress := get_progress(follower, CHANNEL))["messageCount"] or 0) < expected_count and time.monotonic() < deadline:
             time.sleep(0.1)
         fetched_count = follower.get_status()["counters"].get("fetched_messages", 0) - fetched_count
         require_promise(

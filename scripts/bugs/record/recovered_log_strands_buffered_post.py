@@ -53,7 +53,7 @@ def run_recovered_log_strands_buffered_post(lab: Lab) -> str:
             post_text(author, CHANNEL, f"after-fault-{fault_count}")
         expected_count += len(authors)
         deadline = time.monotonic() + CATCH_UP_TIMEOUT_S
-        while (progress := get_progress(follower, CHANNEL))["messageCount"] < expected_count and time.monotonic() < deadline:
+        while ((progress := get_progress(follower, CHANNEL))["messageCount"] or 0) < expected_count and time.monotonic() < deadline:
             time.sleep(0.1)
         require_promise(
             progress["messageCount"] == expected_count,

@@ -111,8 +111,14 @@ final class DeviceStreamLog {
       }
       for (IndexRecord record : records) {
         long maxOffset = Objects.requireNonNull(lastRecords.get(record.channel())).offset();
-        if (!merger.replayDelivery(
-            record.channel(), record.offset(), record.author(), record.isGap(), maxOffset)) {
+        boolean isReplayed =
+            streams.getUnopenedChannels().contains(record.channel())
+                && !record.isGap()
+                && merger.replayNextDelivery(
+                    record.channel(), record.offset(), record.channelHash());
+        if (!isReplayed
+            && !merger.replayDelivery(
+                record.channel(), record.offset(), record.author(), record.isGap(), maxOffset)) {
           throw new BalticException(
               Reason.DAMAGED, "channel " + record.channel() + " has a damaged message");
         }

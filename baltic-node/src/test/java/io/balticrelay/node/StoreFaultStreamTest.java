@@ -14,6 +14,7 @@ import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.port.StoreException;
 import io.balticrelay.store.DiskStore;
 import io.balticrelay.store.MigrationListener;
+import io.balticrelay.testing.ExpectedFailure;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -101,6 +102,53 @@ class StoreFaultStreamTest {
     Files.move(intact, segment, StandardCopyOption.REPLACE_EXISTING);
     store.getReader(CHAT);
     assertThat(decodePayloads(awaitResult(next))).containsExactly("1001", "1002");
+  }
+
+  @Test
+  void deviceStreamResumesAfterKillWhileReplayedLogCannotBeOpened() throws Exception {
+    Cursor cursor = breakLogAfterKill().get(1).cursor();
+    BalticNode node = startNode("chat", "jobs");
+    Subscription subscription = node.subscribeAll(cursor);
+
+    assertThat(decodePayloads(awaitResult(subscription.readAvailable()))).containsExactly("2000");
+
+    Path segment = getLogDirectory("device").resolve("0000000000000000.segment");
+    Files.move(dataDirectory.resolve("intact"), segment, StandardCopyOption.REPLACE_EXISTING);
+    assertThat(decodePayloads(readMessages(subscription, 2))).containsExactly("1003", "1004");
+    assertThat(decodePayloads(readMessages(node.subscribeAll(Cursor.START), 5)))
+        .containsExactly("1001", "1002", "2000", "1003", "1004");
+  }
+
+  @Test
+  @ExpectedFailure("the stored order is fixed, so a reader cannot pass a record of an unopened log")
+  void deviceStreamPassesRecordOfLogThatCannotBeOpened() throws Exception {
+    Cursor cursor = breakLogAfterKill().get(0).cursor();
+    CompletableFuture<List<Message>> read =
+        startNode("chat", "jobs").subscribeAll(cursor).readAvailable();
+
+    assertThat(decodePayloads(awaitResult(read.exceptionally(failure -> List.of()))))
+        .contains("2000");
+  }
+
+  /** Returns the two messages of chat that the device stream has delivered before the kill. */
+  private List<Message> breakLogAfterKill() throws Exception {
+    author.storeMessages("chat");
+    BalticNode node = startNode("chat", "jobs");
+    List<Message> messages = readMessages(node.subscribeAll(Cursor.START), 2);
+    node.close();
+    // A kill writes no checkpoint.
+    Files.delete(dataDirectory.resolve("store/device-stream/checkpoint"));
+    author.signMessages("chat", 1003);
+    author.signMessages("jobs", 1004);
+    author.storeLastRange("chat");
+    author.storeMessages("jobs");
+    LogFixture other = new LogFixture(dataDirectory);
+    other.signMessages("jobs", 2000);
+    other.storeMessages("jobs");
+    Path segment = getLogDirectory("device").resolve("0000000000000000.segment");
+    Files.move(segment, dataDirectory.resolve("intact"));
+    Files.createSymbolicLink(segment, segment);
+    return messages;
   }
 
   @Test

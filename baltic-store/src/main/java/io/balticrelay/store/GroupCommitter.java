@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Syncs a store's modified files on a sync thread. One round runs at a time, and all requests that
  * arrive during it share the next. A channel whose sync hangs leaves the rounds until that ends,
- * and only the requests that cover it wait. Confined to the protocol thread.
+ * and only the requests that cover it wait. The device's files leave them likewise; every request
+ * covers those, but readers still get the channels' messages. Confined to the protocol thread.
  */
 final class GroupCommitter {
   private static final int HUNG_TICK_COUNT = 6;
@@ -39,8 +40,8 @@ final class GroupCommitter {
   private final Set<Syncable> modifiedFiles = new LinkedHashSet<>();
   private final Deque<Request> requests = new ArrayDeque<>();
 
-  /** Has one element for each hung sync. */
-  private final List<ChannelId> hungChannels = new ArrayList<>();
+  /** Has one element for each hung sync: null for a file of the device. */
+  private final List<@Nullable ChannelId> hungChannels = new ArrayList<>();
 
   private final List<FileSync> hungSyncs = new ArrayList<>();
   private @Nullable Round runningRound;
@@ -119,12 +120,17 @@ final class GroupCommitter {
 
   boolean isSyncHung(ChannelId channel) {
     FileSync sync = runningRound == null ? null : runningRound.currentSync;
-    // A hung sync that the round cannot leave, as of the outbox, delays every channel.
+    // A hung sync that the round cannot leave, or of a device's file, delays every channel.
     return hungChannels.contains(channel)
+        || isDeviceSyncHung()
         || (sync != null && !sync.isSettled.get() && sync.tickCount >= HUNG_TICK_COUNT);
   }
 
-  /** Called once a second. Lets the running round continue without a channel whose sync hangs. */
+  private boolean isDeviceSyncHung() {
+    return hungChannels.contains(null);
+  }
+
+  /** Called once a second. Lets the running round continue without a file whose sync hangs. */
   void runMaintenance() {
     for (FileSync hung : hungSyncs) {
       if (++hung.tickCount % REPORT_INTERVAL_TICK_COUNT == 0) {
@@ -139,8 +145,7 @@ final class GroupCommitter {
       reportHungSync(sync);
     }
     ChannelId channel = sync.file.getChannel();
-    if (channel != null
-        && sync.tickCount >= HUNG_TICK_COUNT
+    if (sync.tickCount >= HUNG_TICK_COUNT
         && hungChannels.size() < MAX_HUNG_SYNC_COUNT
         && sync.isSettled.compareAndSet(false, true)) {
       sync.isDetached = true;
@@ -164,7 +169,8 @@ final class GroupCommitter {
     if (runningRound != null
         || isClosed
         || !(hasUnrequestedWrites
-            || requests.stream().anyMatch(request -> !request.coversAny(hungChannels)))) {
+            || (!isDeviceSyncHung()
+                && requests.stream().anyMatch(request -> !request.coversAny(hungChannels))))) {
       return;
     }
     hasUnrequestedWrites = false;
@@ -260,8 +266,9 @@ final class GroupCommitter {
   }
 
   private final class Round {
-    final List<Request> coveredRequests = new ArrayList<>(requests);
-    final Set<ChannelId> skippedChannels = new HashSet<>(hungChannels);
+    final List<Request> coveredRequests =
+        isDeviceSyncHung() ? List.of() : new ArrayList<>(requests);
+    final Set<@Nullable ChannelId> skippedChannels = new HashSet<>(hungChannels);
     final List<FileSync> syncs = new ArrayList<>();
     final AtomicInteger nextIndex = new AtomicInteger();
     volatile @Nullable FileSync currentSync;
@@ -292,8 +299,9 @@ final class GroupCommitter {
       this.callback = callback;
     }
 
-    boolean coversAny(Collection<ChannelId> channels) {
-      return !channels.isEmpty() && channels.stream().anyMatch(isCovered);
+    boolean coversAny(Collection<@Nullable ChannelId> channels) {
+      return !channels.isEmpty()
+          && channels.stream().anyMatch(channel -> channel == null || isCovered.test(channel));
     }
   }
 

@@ -4,10 +4,15 @@ import static io.balticrelay.store.TestStore.CHANNEL;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.port.StoreException;
+import io.balticrelay.testing.ExpectedFailure;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A sync that does not return delays only its channel. */
@@ -46,6 +51,57 @@ class HungSyncTest extends SmallStoreFixture {
     assertThat(hasHung).isTrue();
     assertThat(hungResults).hasSize(2).allMatch(failure -> (failure != null) == isSyncFailing);
     assertThat(countDelivered(CHANNEL)).isEqualTo(isSyncFailing ? 0 : 2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"outbox,false", "outbox,true", "state,false", "state,true"})
+  void deliversButAnswersNoRequestWhileSyncOfDeviceFileHangs(
+      String fileName, boolean isSyncFailing) {
+    runDuringHungDeviceSync(
+        fileName,
+        () -> {
+          appendMessage(CHANNEL, 1);
+          store.store.syncWrites(CHANNEL, hungResults::add);
+          store.store.syncDeviceWrites(hungResults::add);
+          store.runTasks();
+          assertThat(countDelivered(CHANNEL)).isEqualTo(2);
+          assertThat(hungResults).isEmpty();
+          assertThat(store.store.isSyncHung(OTHER)).isTrue();
+          store.disk.unsyncableDirectory = isSyncFailing ? store.directory : null;
+        });
+
+    assertThat(hungResults).hasSize(3).allMatch(failure -> (failure != null) == isSyncFailing);
+    assertThat(store.store.isSyncHung(OTHER)).isFalse();
+  }
+
+  @Test
+  @ExpectedFailure("every sync request covers the device's files, so acknowledgements wait too")
+  void answersRequestOfChannelWhileSyncOfOutboxHangs() {
+    List<StoreException> results = new ArrayList<>();
+    runDuringHungDeviceSync(
+        "outbox",
+        () -> {
+          store.store.syncWrites(CHANNEL, results::add);
+          store.runTasks();
+          assertThat(results).hasSize(1);
+        });
+  }
+
+  private void runDuringHungDeviceSync(String fileName, Runnable task) {
+    store.store.getOutbox().addPost(OTHER, new Post(1, ByteBuffer.allocate(1)));
+    store.store.writeState("key", new byte[1]);
+    appendMessage(CHANNEL, 0);
+    store.disk.syncListener =
+        path -> {
+          if (!hasHung && path.equals(store.directory.resolve(fileName))) {
+            hasHung = true;
+            store.advanceTime(10);
+            task.run();
+          }
+        };
+    store.store.syncWrites(hungResults::add);
+    store.runTasks();
+    assertThat(hasHung).isTrue();
   }
 
   private void runDuringHungSync() {

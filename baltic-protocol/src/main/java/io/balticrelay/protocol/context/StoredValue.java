@@ -22,6 +22,7 @@ public final class StoredValue {
   private byte[] storedBytes;
   private boolean isDirty;
   private boolean hasSyncFailed;
+  private boolean hasUnsyncedWrite;
 
   /** Takes the {@code encoder} of the current value. An absent value equals an empty one. */
   public StoredValue(PortContext context, String key, Consumer<WireWriter> encoder) {
@@ -73,6 +74,20 @@ public final class StoredValue {
     return !isDirty;
   }
 
+  /**
+   * Writes a dirty value, which then survives a kill. The next {@link #flush} syncs it, or retries.
+   */
+  public void writeWithoutSync() {
+    try {
+      if (isDirty) {
+        context.getStore().writeState(key, WireWriter.encodeValue(encoder));
+        hasUnsyncedWrite = true;
+      }
+    } catch (StoreException e) {
+      context.incrementCounter(Counter.STORE_FAILURES);
+    }
+  }
+
   /** Writes and syncs the value if it is dirty and differs from the stored one. */
   public void flush() {
     if (!isDirty) {
@@ -80,12 +95,13 @@ public final class StoredValue {
     }
     byte[] bytes = WireWriter.encodeValue(encoder);
     try {
-      if (hasSyncFailed || !Arrays.equals(bytes, storedBytes)) {
+      if (hasSyncFailed || hasUnsyncedWrite || !Arrays.equals(bytes, storedBytes)) {
         context.getStore().writeState(key, bytes);
         context.getStore().syncDeviceWrites(this::onSynced);
       }
       storedBytes = bytes;
       isDirty = false;
+      hasUnsyncedWrite = false;
     } catch (StoreException e) {
       context.incrementCounter(Counter.STORE_FAILURES);
     }

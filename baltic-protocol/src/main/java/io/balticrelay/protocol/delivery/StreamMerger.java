@@ -243,6 +243,19 @@ public final class StreamMerger {
     return true;
   }
 
+  /**
+   * Repeats a delivery without a read of its log.
+   *
+   * @return false unless {@code offset} is the next one to scan
+   */
+  public boolean replayNextDelivery(ChannelId channel, long offset, int prefixHash) {
+    boolean isNext = offset == getScanOffset(channel) + 1;
+    if (isNext) {
+      scanPositions.put(channel, new ScanPosition(offset, prefixHash, 0));
+    }
+    return isNext;
+  }
+
   /** Ends a replay. Returns the gaps that it has found, which no checkpoint would keep. */
   public List<StreamEntry> finishReplay() {
     List<StreamEntry> gaps = new ArrayList<>();

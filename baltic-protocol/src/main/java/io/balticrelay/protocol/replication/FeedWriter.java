@@ -112,7 +112,12 @@ final class FeedWriter {
     this.encryptor = new DraftEncryptor(channel, host.getStatements(), guard, sequenceAlarm);
     this.saves =
         new SaveTracker(
-            channel, host.getStatements(), watermark, host::onSaved, this::onBatchSaved);
+            channel,
+            host.getStatements(),
+            watermark,
+            () -> publisher.storeFrontier(this),
+            host::onSaved,
+            this::onBatchSaved);
     this.savedLengths =
         new SavedLengths(
             channel.getId(),

@@ -169,6 +169,10 @@ final class PostOrder {
     entries.keySet().removeIf(condition);
   }
 
+  void writeWithoutSync() {
+    storedValue.writeWithoutSync();
+  }
+
   void flush() {
     storedValue.flush();
     storedUnrecordedChannels.flush();

@@ -472,6 +472,18 @@ public final class Publisher {
     order.markRecorded(writer.getChannel().getId());
   }
 
+  /**
+   * Must precede the removal of a post from the outbox. Otherwise a later process could name that
+   * post only while its log is readable.
+   */
+  void storeFrontier(FeedWriter writer) {
+    if (unrecordedChannels.contains(writer.getChannel().getId())) {
+      // Until the first post of this process, the order may lack the reloaded drafts.
+      context.tryStoreOperation(() -> updateFrontier(writer));
+    }
+    order.writeWithoutSync();
+  }
+
   void invalidateFrontier(FeedWriter writer) {
     staleWriters.add(writer);
   }

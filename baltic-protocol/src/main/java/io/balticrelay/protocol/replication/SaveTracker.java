@@ -56,6 +56,7 @@ final class SaveTracker {
   private final StatementSet statements;
   private final Watermark watermark;
   private final SaveCoverage coverage;
+  private final Runnable savingListener;
   private final BiConsumer<Long, List<MemberId>> savedListener;
   private final Runnable batchListener;
   private final Alarm retryAlarm;
@@ -95,12 +96,14 @@ final class SaveTracker {
 
   /**
    * Takes the {@code savedListener} that receives the id and the holders of each saved post. {@code
-   * batchListener} follows once the watermark covers them.
+   * savingListener} runs before a batch leaves the outbox, and {@code batchListener} once the
+   * watermark covers it.
    */
   SaveTracker(
       Channel channel,
       StatementSet statements,
       Watermark watermark,
+      Runnable savingListener,
       BiConsumer<Long, List<MemberId>> savedListener,
       Runnable batchListener) {
     this.channel = channel;
@@ -108,6 +111,7 @@ final class SaveTracker {
     this.statements = statements;
     this.watermark = watermark;
     this.coverage = new SaveCoverage(channel, watermark);
+    this.savingListener = savingListener;
     this.savedListener = savedListener;
     this.batchListener = batchListener;
     this.retryAlarm = context.createAlarm(this::retryBatches);
@@ -354,6 +358,9 @@ final class SaveTracker {
     }
     List<MemberId> holders = new ArrayList<>(batch.holders.keySet());
     boolean isInOutbox = !batch.posts.isEmpty();
+    if (isInOutbox) {
+      savingListener.run();
+    }
     while (!batch.posts.isEmpty()) {
       long postId = batch.posts.getFirst().id();
       try {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.balticrelay.protocol.channel.FetchPriority;
 import io.balticrelay.protocol.channel.SyncState;
+import io.balticrelay.protocol.identity.ChannelId;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -99,6 +100,38 @@ class LostPostTest {
     author.isUnreadable = path -> false;
     world.runFor(30_000);
 
+    assertDependency(successor, jobs);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void postDuringALongReadErrorFollowsASavedPost(boolean isSavedAfterRestart) throws IOException {
+    ModelChannel jobs = new ModelChannel("jobs", null);
+    followChannel(jobs);
+    author.setDisconnected(isSavedAfterRestart);
+    ModelPost predecessor = postMessage(jobs);
+    if (isSavedAfterRestart) {
+      author.killProcess();
+      author.bringOnline();
+    }
+    world.awaitResult(author.getNode().awaitSaved(jobs.name, predecessor.id));
+    world.runFor(50);
+    author.killProcess();
+    author.bringOnline();
+    world.runFor(30_000);
+
+    String directoryName = "channel-" + ChannelId.fromName(jobs.name);
+    author.isUnreadable =
+        path -> path.getParent().endsWith(directoryName) && path.toString().endsWith(".segment");
+    ModelPost successor = postMessage(chat);
+    world.runFor(30_000);
+    author.isUnreadable = path -> false;
+    world.runFor(30_000);
+
+    assertDependency(successor, jobs);
+  }
+
+  private void assertDependency(ModelPost successor, ModelChannel jobs) throws IOException {
     Device reader = world.devices.get(0);
     reader.startProcess(false);
     reader.application.deviceReader.stopReading();
