@@ -9,6 +9,6 @@ On a LAN without any link, every channel needs one. A member with one address be
 
 **Cost.** A LAN with several prefixes counts once for each, so it can get one more link for each.
 
-**Limit.** Two members without a common channel dial each other only until each knows the other's channels. That compares their roots once.
+**Limit.** Two members without a common channel dial each other only until each knows the other's channels. That compared their roots once, until [LAN probes](bug-lan-roots-never-compared.md).
 
 **Test.** `LanLinkTest`. On real processes the script's sites merge in 4 s (one run).

@@ -64,6 +64,8 @@ public final class ContactClient implements SessionTable.Listener {
   /** Limits that backoff for a silent LAN contact, whose announcement is reported only once. */
   private static final int SILENT_LAN_REDIAL_MILLIS = 20_000;
 
+  private static final int LAN_PROBE_INTERVAL_MILLIS = 2000;
+
   private record Dial(Contact contact, Join.Purpose purpose, long startMillis) {}
 
   private final LocalMember self;
@@ -85,6 +87,7 @@ public final class ContactClient implements SessionTable.Listener {
   private long isolationStartMillis;
   private long nextEntryMillis;
   private long nextBackgroundMillis;
+  private long nextLanProbeMillis;
   private long replyMillis;
 
   /** The first and the latest of the requests for a relay that no contact has replied since. */
@@ -148,6 +151,7 @@ public final class ContactClient implements SessionTable.Listener {
     }
     isolationStartMillis = self.getTimeMillis();
     dialLanContacts();
+    probeLanContacts();
     dialInBackground();
   }
 
@@ -284,6 +288,27 @@ public final class ContactClient implements SessionTable.Listener {
       contact.nextLanDialMillis =
           self.getTimeMillis()
               + LAN_BACKOFF.getDelayMillis(++contact.lanDialCount, self.getRandom());
+    }
+  }
+
+  /**
+   * Compares roots with one LAN contact, whatever its channels. The LAN may be the only route
+   * between two components whose roots are not on it.
+   */
+  private void probeLanContacts() {
+    long nowMillis = self.getTimeMillis();
+    if (nowMillis < nextLanProbeMillis) {
+      return;
+    }
+    nextLanProbeMillis = nowMillis + LAN_PROBE_INTERVAL_MILLIS;
+    List<Contact> contacts = directory.getLanContacts();
+    contacts.removeIf(
+        contact ->
+            contact.dialMillis >= 0 && nowMillis - contact.dialMillis < SILENT_LAN_REDIAL_MILLIS);
+    if (!contacts.isEmpty()) {
+      LanLinks links = new LanLinks(self, sessions);
+      contacts.removeIf(contact -> !links.isProber(contact.addresses.get(0)));
+      dialLeastRecent(contacts, 1);
     }
   }
 

@@ -22,6 +22,7 @@ final class LanLinks {
   private final List<ChannelId> carriedChannels;
   private final List<ChannelId> channelsBelowTarget;
   private final Set<Integer> linkedLanIndexes = new HashSet<>();
+  private final Set<Integer> delegatedLanIndexes = new HashSet<>();
 
   LanLinks(LocalMember self, SessionTable sessions) {
     localAddresses = self.getTransport().getLocalAddresses();
@@ -30,7 +31,11 @@ final class LanLinks {
     links.removeIf(
         link -> link.getRole() != Session.Role.LINK || !link.isAlive() || !link.isOnLan());
     for (Session link : links) {
-      linkedLanIndexes.add(findLanIndex(Objects.requireNonNull(link.getPeerAddress())));
+      int lanIndex = findLanIndex(Objects.requireNonNull(link.getPeerAddress()));
+      linkedLanIndexes.add(lanIndex);
+      if (link.getPeer().compareTo(self.getId()) < 0) {
+        delegatedLanIndexes.add(lanIndex);
+      }
     }
     channelsBelowTarget = new ArrayList<>(carriedChannels);
     channelsBelowTarget.removeIf(
@@ -45,6 +50,14 @@ final class LanLinks {
    */
   List<ChannelId> listChannelsNeedingLink(InetSocketAddress address) {
     return linkedLanIndexes.contains(findLanIndex(address)) ? channelsBelowTarget : carriedChannels;
+  }
+
+  /**
+   * Returns whether no neighbor on the LAN of {@code address} has a lower id. That holds for at
+   * least one member of each component on that LAN.
+   */
+  boolean isProber(InetSocketAddress address) {
+    return !delegatedLanIndexes.contains(findLanIndex(address));
   }
 
   /** Returns the index of the local address that shares the longest prefix with {@code address}. */

@@ -7,6 +7,7 @@ import static io.balticrelay.protocol.overlay.NatType.PUBLIC;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -27,12 +28,46 @@ class LanLinkTest {
     assertThat(TestNetwork.countComponents(network.members)).isEqualTo(1);
   }
 
+  @Test
+  void segmentsWithEnoughLanLinksMergeWhenTheirLanIsJoined() {
+    List<TestMember> phones = new ArrayList<>(addSiteMembers(1, 5, "crew"));
+    phones.addAll(addSiteMembers(2, 5, "crew"));
+
+    assertMergeAfterLanOutage(phones);
+  }
+
+  @Test
+  void sitesMergeOverLanMembersWithoutACommonChannel() {
+    List<TestMember> gateways =
+        List.of(addSiteMembers(1, 3, "east").get(0), addSiteMembers(2, 3, "west").get(0));
+
+    assertMergeAfterLanOutage(gateways);
+  }
+
+  private void assertMergeAfterLanOutage(List<TestMember> lanMembers) {
+    connectLan(3, lanMembers);
+    for (int outageIndex = 0; outageIndex < 2; outageIndex++) {
+      network.hasExtraRoute = (first, second) -> false;
+      network.runFor(90_000);
+      assertThat(TestNetwork.countComponents(network.members)).isEqualTo(2);
+
+      network.hasExtraRoute = (first, second) -> first.transport.findLanAddress(second) != null;
+      network.runFor(30_000);
+      assertThat(TestNetwork.countComponents(network.members)).isEqualTo(1);
+    }
+  }
+
   /** Adds a public laptop, which becomes the root, and returns five phones on one LAN. */
   private List<TestMember> addSite(int siteIndex) {
-    network.addMember(PUBLIC, LAPTOP, "crew").partition = siteIndex;
-    List<TestMember> phones = network.addMembers(5, CONE, PHONE, "crew");
-    phones.forEach(phone -> phone.partition = siteIndex);
+    List<TestMember> phones = addSiteMembers(siteIndex, 5, "crew");
     connectLan(siteIndex, phones);
+    return phones;
+  }
+
+  private List<TestMember> addSiteMembers(int siteIndex, int phoneCount, String channel) {
+    network.addMember(PUBLIC, LAPTOP, channel).partition = siteIndex;
+    List<TestMember> phones = network.addMembers(phoneCount, CONE, PHONE, channel);
+    phones.forEach(phone -> phone.partition = siteIndex);
     return phones;
   }
 
