@@ -41,8 +41,12 @@ final class Announcer {
 
   /** Returns whether the peer's new offers are expired from the start. */
   boolean isPenalized(long nowMillis) {
-    return isStalled
-        || (retractionCount > 1 && nowMillis - lastRetractionMillis < RETRACTION_MEMORY_MILLIS);
+    return isStalled || hasRepeatedRetractions(nowMillis);
+  }
+
+  /** Returns whether the peer has lately retracted a head again after a repeated comparison. */
+  boolean hasRepeatedRetractions(long nowMillis) {
+    return retractionCount > 1 && nowMillis - lastRetractionMillis < RETRACTION_MEMORY_MILLIS;
   }
 
   /** Returns whether an offer has been dropped since the last comparison began. */

@@ -88,6 +88,9 @@ final class OfferEvidence {
         if (feed.isOfferedByAnotherMember(offer)) {
           evidence.addHead(offer.peer, offer.head);
         } else if (getVerifiedMillis(offer.peer) >= 0
+            && !missingFeeds
+                .getAnnouncer(offer.peer)
+                .hasRepeatedRetractions(context.getTimeMillis())
             && BacklogEvidence.getEvidenceSequence(offer.peer, offer.head)
                 == offer.head.sequence()) {
           headsBySource

@@ -3,9 +3,12 @@ package io.balticrelay.protocol.messaging;
 import static io.balticrelay.protocol.messaging.FakeFleet.CHANNEL;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.balticrelay.protocol.broadcast.IHaveFrame;
 import io.balticrelay.protocol.channel.FetchPriority;
 import io.balticrelay.protocol.channel.SyncState;
 import io.balticrelay.protocol.identity.DeviceClass;
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.message.FeedPosition;
 import io.balticrelay.protocol.message.VerifiedRange;
 import io.balticrelay.protocol.reconciliation.PreviewRequestFrame;
 import java.util.List;
@@ -227,6 +230,29 @@ class BacklogEvidenceTest {
     fleet.advanceTime(500);
 
     assertBehindUntilHoldersReturn(fleet.addFollower(DeviceClass.LAPTOP));
+  }
+
+  @Test
+  void retainsNoHeadOfASourceThatKeepsRetractingHeads() {
+    FakeDevice faulty = laptops.get(0);
+    FakeFleet.storeRanges(laptops, fleet.createFeed(3_000, 100));
+    fleet.linkDevices(phone, faulty);
+    fleet.advanceTime(5_000);
+    for (int second = 1; second <= 40; second++) {
+      if (second == 20) {
+        phone.findLink(faulty).filter = frame -> null;
+      }
+      FeedPosition falseHead = new FeedPosition(new MemberId(second), 1_000, 1, 1);
+      faulty.findLink(phone).sendFrame(new IHaveFrame(CHANNEL, List.of(falseHead), 0));
+      phone.findLink(faulty).isSuspected = second >= 20;
+      fleet.advanceTime(1_000);
+    }
+    phone.disconnect();
+
+    fleet.linkToAll(phone, laptops.subList(1, 4));
+    fleet.advanceTime(30_000);
+
+    assertThat(phone.getStatus().syncState()).isEqualTo(SyncState.CURRENT);
   }
 
   private void pushWhilePaused() {

@@ -11,8 +11,7 @@ class OpenFaultBugsTest {
   @ParameterizedTest(name = "seed {0}: {1}")
   @CsvSource({
     "124160, saved messages are missing at the deadline behind one slow relay",
-    "3006587, a link is half done for 36 s",
-    "61200075, a complete member is not caught up for 79 s"
+    "3006587, a link is half done for 36 s"
   })
   @ExpectedFailure("a simulated fleet misses a deadline")
   void keepsThePromisesWithAFaultyMember(long seed, String knownViolation) {

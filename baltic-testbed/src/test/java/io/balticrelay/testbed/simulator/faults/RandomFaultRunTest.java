@@ -67,6 +67,7 @@ class RandomFaultRunTest {
     "4019, optional punches had used the mappings of an isolated member's peers",
     "9043557, a link that a rebind broke counted as working after a change of its channels",
     "9043803, both sides refused their only common broker for 60 s after a forged beacon",
+    "61200075, a retained false head kept caughtUp false after its source had left",
     "4837, only a faulty root probed the contacts",
     "503991, injected damage left the only copy of a history on the faulty member"
   })
