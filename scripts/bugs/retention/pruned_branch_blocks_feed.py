@@ -14,11 +14,11 @@ Fix: Accept a dependency that a poll has shown to be pruned, or answer with the 
 import sys
 import time
 
-from audit_client import wait_for_count
+from audit_client import GAP_MARKER, read_texts_across_gaps, wait_for_count
 from netlab import CHANNEL, IS_CONTROL, Lab
 from retention_support import (
-    PRUNER_DELAY_S, add_members, advance_clocks, create_texts, post_texts, require_delivery, run_script, set_retention,
-    start_members, stop_members, wait_for_floor,
+    DELIVERY_TIMEOUT_S, PRUNER_DELAY_S, add_members, advance_clocks, create_texts, poll_until, post_texts, require_promise,
+    run_script, set_retention, start_members, stop_members, wait_for_floor,
 )
 
 SIDE_TEXTS, MAIN_TEXTS = create_texts("side", 2), create_texts("main", 3)
@@ -55,7 +55,16 @@ def run_scenario(lab: Lab) -> str:
     wait_for_floor(members, OLD_MESSAGE_COUNT)
     post_texts(author, RECENT_TEXTS)
     start_members(lab, reader)
-    return require_delivery(reader, RECENT_TEXTS, "the author and three holders are online")
+    poll_until(lambda: RECENT_TEXTS[-1] in read_texts_across_gaps(reader, CHANNEL), DELIVERY_TIMEOUT_S)
+    # Readers are told of the side branch, which retention has removed before this device fetched it.
+    expected_texts = ["base", *(SIDE_TEXTS + MAIN_TEXTS if IS_CONTROL else [*MAIN_TEXTS, GAP_MARKER]), *RECENT_TEXTS]
+    texts = read_texts_across_gaps(reader, CHANNEL)
+    require_promise(texts == expected_texts, f"the stream is {texts}, expected {expected_texts}; the author and three holders are online")
+    require_promise(
+        poll_until(lambda: read_texts_across_gaps(reader)[-len(RECENT_TEXTS):] == RECENT_TEXTS, DELIVERY_TIMEOUT_S),
+        f"the device stream does not end with {RECENT_TEXTS}",
+    )
+    return f"the stream is {texts}"
 
 
 if __name__ == "__main__":

@@ -15,6 +15,7 @@ import io.balticrelay.protocol.message.Dependency;
 import io.balticrelay.protocol.message.Hash;
 import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.protocol.message.Post;
+import io.balticrelay.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -122,6 +123,19 @@ class RepeatedPostTest {
         DeviceIdentity.loadIdentity(dataDirectory),
         "jobs",
         new Post(legacyId, ByteBuffer.wrap(encodeText("passed"))));
+    new LogFixture(dataDirectory).pruneMessages("jobs");
+
+    assertKeyConflict(startNode().postMessage("jobs", encodeText("failed"), "key"));
+  }
+
+  @Test
+  @ExpectedFailure("a post of an earlier build of 0.2 has only 24 bits of its key's hash")
+  void refusesKeyOfAPrunedPostWithoutKeyHashWithAnotherPayload() throws Exception {
+    Post post = PostRequest.fromKey(encodeText("passed"), "key").post();
+    storeBranch(
+        DeviceIdentity.loadIdentity(dataDirectory),
+        "jobs",
+        new Post(post.id(), new MessageHeader(1, 1, List.of()), post.payload()));
     new LogFixture(dataDirectory).pruneMessages("jobs");
 
     assertKeyConflict(startNode().postMessage("jobs", encodeText("failed"), "key"));

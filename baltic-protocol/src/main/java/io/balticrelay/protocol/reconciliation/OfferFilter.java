@@ -2,6 +2,7 @@ package io.balticrelay.protocol.reconciliation;
 
 import io.balticrelay.protocol.channel.ChannelPeer;
 import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.message.Dependency;
 import io.balticrelay.protocol.message.FeedPosition;
 
 /** Withholds offers from the catch-up until it is decided where their feeds start. */
@@ -45,4 +46,7 @@ public interface OfferFilter {
 
   /** Looks for a floor above an awaited message. No peer offers a branch that is wholly pruned. */
   void requestFloor(MemberId author, long sequence);
+
+  /** Reports that a range from {@code sender} was not appended, and names {@code dependency}. */
+  void onRangeBlocked(ChannelPeer sender, MemberId author, Dependency dependency);
 }

@@ -328,7 +328,7 @@ final class RangeVerifier {
     if (isBlocked && header != null) {
       for (Dependency dependency : header.dependencies()) {
         if (dependency.channel().equals(channel.getId())) {
-          filter.requestFloor(incoming.getRange().author(), dependency.sequence());
+          filter.onRangeBlocked(incoming.sender(), incoming.getRange().author(), dependency);
         }
       }
     }

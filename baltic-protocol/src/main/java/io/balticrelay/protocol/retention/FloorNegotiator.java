@@ -6,6 +6,7 @@ import io.balticrelay.protocol.channel.NodeContext;
 import io.balticrelay.protocol.channel.StatusFrame;
 import io.balticrelay.protocol.context.Alarm;
 import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.message.Dependency;
 import io.balticrelay.protocol.message.FeedFloor;
 import io.balticrelay.protocol.message.FeedPosition;
 import io.balticrelay.protocol.message.Hash;
@@ -172,6 +173,7 @@ public final class FloorNegotiator implements OfferFilter {
    * the history.
    */
   public boolean setSinceMillis(long newSinceMillis) {
+    provisionalFloors.recordSinceOption(newSinceMillis);
     boolean isExtended = newSinceMillis < provisionalFloors.getSinceMillis();
     if (newSinceMillis != provisionalFloors.getSinceMillis()) {
       provisionalFloors.setSinceMillis(newSinceMillis);
@@ -416,6 +418,42 @@ public final class FloorNegotiator implements OfferFilter {
     }
   }
 
+  @Override
+  public void onRangeBlocked(ChannelPeer sender, MemberId author, Dependency dependency) {
+    requestFloor(author, dependency.sequence());
+    FeedPosition position = new FeedPosition(author, dependency.sequence(), Hash.ZERO);
+    FloorQuery.BlockedRange blocked = new FloorQuery.BlockedRange(sender, dependency);
+    // A store failure also blocks a range, and then pauses the writes.
+    if (channel.hasRetentionPolicy()
+        && channel.isWritable()
+        && isBranchUnavailable(position, blocked)) {
+      FloorQuery query = addQuery(sender, position);
+      query.isDependency = true;
+      query.blockedRange = blocked;
+    }
+  }
+
+  /**
+   * Returns whether the side branch that ends at the hashless {@code position} is missing, and no
+   * peer offers it, not even the compared sender of its successor.
+   */
+  private boolean isBranchUnavailable(FeedPosition position, FloorQuery.BlockedRange blocked) {
+    MemberId author = position.author();
+    long sequence = position.sequence();
+    Predicate<FeedPosition> isBranchHead =
+        head ->
+            head.author().equals(author) && head.sequence() == sequence && !head.equals(position);
+    return blocked.sender().isOpen()
+        && blocked.sender().isCompared()
+        && sequence <= channel.getFeedLength(author)
+        && !log.isBelowFloor(position)
+        && log.getDamagedFeedLength(author) == 0
+        && host.getOfferedHeads().stream().noneMatch(isBranchHead)
+        && queries.keySet().stream().noneMatch(isBranchHead)
+        && !barrier.hasDeferredOffers()
+        && log.findMessage(author, sequence, blocked.dependency().tag()) == null;
+  }
+
   public void onRequest(ChannelPeer peer, FloorRequest request) {
     server.onRequest(peer, request);
   }
@@ -462,6 +500,7 @@ public final class FloorNegotiator implements OfferFilter {
             }
           });
     }
+    provisionalFloors.removeCompletedAuthors();
     releasePostponedHeads();
     proof.storeProof();
     selector.removeFetchedHeads();
@@ -711,6 +750,14 @@ public final class FloorNegotiator implements OfferFilter {
       queries.put(position, query);
       return;
     }
+    FloorQuery.BlockedRange blocked = query.blockedRange;
+    if (blocked != null && isBranchUnavailable(position, blocked)) {
+      // After a failed write, the range is blocked again.
+      context.tryStoreOperation(() -> selector.addBranchFloor(blocked, finished.getVotes(index)));
+      if (log.isBelowFloor(position)) {
+        return;
+      }
+    }
     if (query.mayExcludeBacklog) {
       // After a failed write, the backlog is fetched.
       context.tryStoreOperation(
@@ -742,8 +789,9 @@ public final class FloorNegotiator implements OfferFilter {
         queries.put(position, query);
       }
     } else if (!query.isOpenFloor
-        && context.getTimeMillis() - query.startMillis < SECOND_VOTE_TIMEOUT_MILLIS
-        && selector.needsSecondVote(position, votes)) {
+        && (isSourceVoteMissing(finished, votes)
+            || (context.getTimeMillis() - query.startMillis < SECOND_VOTE_TIMEOUT_MILLIS
+                && selector.needsSecondVote(position, votes)))) {
       queries.put(position, query);
       nextPollMillis = context.getTimeMillis() + REPOLL_DELAY_MILLIS;
     } else if (!context.tryStoreOperation(() -> selector.applyVotes(position, query, votes))) {
@@ -753,6 +801,25 @@ public final class FloorNegotiator implements OfferFilter {
           .filter(peer -> !finished.hasAnswered(peer))
           .forEach(consultations::remove);
     }
+  }
+
+  /**
+   * Returns whether the only vote is a pruned floor that would end a download from a peer that has
+   * not answered. That peer's offer expires if it delivers nothing.
+   */
+  private boolean isSourceVoteMissing(FloorPoll finished, List<FloorPoll.Vote> votes) {
+    FeedFloor floor = votes.get(0).floor();
+    return votes.size() == 1
+        && floor != null
+        && floor.isPruned()
+        && floor.sequence() > channel.getFeedEnd(floor.credential().getMemberId())
+        && channel.isFetchEnabled()
+        && channel.countPeers(
+                peer ->
+                    !finished.hasAnswered(peer)
+                        && !host.isPenalized(peer)
+                        && host.isOfferedBy(peer, floor.getPosition()))
+            > 0;
   }
 
   /** Returns the lowest floor that the position at {@code index} precedes by its times, or null. */

@@ -1,8 +1,10 @@
 package io.balticrelay.protocol.retention;
 
 import io.balticrelay.protocol.channel.ChannelPeer;
+import io.balticrelay.protocol.message.Dependency;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A position whose floor is to be decided. */
 final class FloorQuery {
@@ -35,5 +37,10 @@ final class FloorQuery {
   /** Whether the position is the own feed's end, which peers may have pruned beyond. */
   boolean isOwnEnd;
 
+  /** The dependency that names the position, if it has blocked a range. */
+  @Nullable BlockedRange blockedRange;
+
   long startMillis;
+
+  record BlockedRange(ChannelPeer sender, Dependency dependency) {}
 }

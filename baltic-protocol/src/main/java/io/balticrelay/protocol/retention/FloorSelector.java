@@ -4,14 +4,17 @@ import io.balticrelay.protocol.channel.Channel;
 import io.balticrelay.protocol.channel.ChannelPeer;
 import io.balticrelay.protocol.channel.NodeContext;
 import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.message.Dependency;
 import io.balticrelay.protocol.message.FeedFloor;
 import io.balticrelay.protocol.message.FeedPosition;
+import io.balticrelay.protocol.message.Hash;
 import io.balticrelay.protocol.port.ChannelLog;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -92,14 +95,18 @@ final class FloorSelector {
         : sinceMillis;
   }
 
-  /** Returns whether {@code since} may exclude the missing predecessors of {@code head}. */
+  /**
+   * Returns whether {@code since} may exclude the missing predecessors of {@code head}. Only a
+   * raised value leaves a gap above held messages, which may be a former replica's.
+   */
   boolean mayExcludeBacklog(FeedPosition head) {
     long sinceMillis = getSinceMillis(head, false);
     return sinceMillis > 0
         && channel.getRole() == Channel.Role.FOLLOWER
         && head.sequence() > channel.getFeedEnd(head.author()) + 1
         && log.getDamagedFeedLength(head.author()) == 0
-        && log.getMaxTimestamp(head.author()) < sinceMillis;
+        && log.getMaxTimestamp(head.author()) < sinceMillis
+        && (provisionalFloors.wasSinceRaised() || log.getHeads(head.author()).isEmpty());
   }
 
   /**
@@ -184,6 +191,37 @@ final class FloorSelector {
         && floor.sequence() > channel.getFeedEnd(context.getSelf())
         && context.getAuthenticator().isTrusted(floor.credential())) {
       putFloor(floor, true, 0, findSoleWitness(chosen, votes, context.getSelf()));
+    }
+  }
+
+  /**
+   * Adds a pruned floor at the dependency of {@code blocked}, if {@code votes} decide a floor whose
+   * message the log holds. Peers answer with their highest floor only, so the hash is a
+   * placeholder.
+   *
+   * @throws StoreException if a write fails
+   */
+  void addBranchFloor(FloorQuery.BlockedRange blocked, List<FloorPoll.Vote> votes) {
+    votes.removeIf(vote -> !vote.isPruned());
+    if (votes.stream().noneMatch(vote -> vote.peer() == blocked.sender())) {
+      return;
+    }
+    FeedFloor voted = Objects.requireNonNull(selectVote(votes, false).floor());
+    Dependency dependency = blocked.dependency();
+    if (voted.sequence() >= dependency.sequence()
+        && log.contains(voted.getPosition())
+        && context.getAuthenticator().isTrusted(voted.credential())) {
+      putFloor(
+          new FeedFloor(
+              voted.credential(),
+              dependency.sequence(),
+              new Hash(dependency.tag(), dependency.sequence(), 0, 0),
+              Math.max(voted.clock(), dependency.timestampMillis()),
+              Math.max(voted.timestampMillis(), dependency.timestampMillis()),
+              FeedFloor.Reason.PRUNED),
+          false,
+          0,
+          null);
     }
   }
 

@@ -32,6 +32,9 @@ final class ProvisionalFloors {
   /** Has the last {@code since} that the wall clock had almost reached when it was set. */
   private static final String REACHED_SINCE_KEY = "reached-since";
 
+  /** Exists once the application has raised the {@code since} of a followed channel. */
+  private static final String RAISED_SINCE_KEY = "raised-since";
+
   /** Has the end that the log had of a feed when an operator erased the evidence of its rest. */
   private static final String FORGOTTEN_FEED_KEY_PREFIX = "forgotten-feed-";
 
@@ -67,6 +70,8 @@ final class ProvisionalFloors {
 
   private long sinceMillis;
   private boolean wasSinceReached;
+  private boolean isSinceInitialized;
+  private boolean wasSinceRaised;
 
   /**
    * What a poll has confirmed of the floor at {@code position}.
@@ -105,6 +110,21 @@ final class ProvisionalFloors {
       entries.put(entry.position(), entry);
     }
     forgottenKeys = new HashSet<>(state.listKeys(FORGOTTEN_KEY_PREFIX));
+    wasSinceRaised = state.readValue(RAISED_SINCE_KEY) != null;
+  }
+
+  /** Takes each value of the option before it is set. The first one, of the follow, is no raise. */
+  void recordSinceOption(long newSinceMillis) {
+    if (isSinceInitialized && newSinceMillis > sinceMillis) {
+      wasSinceRaised = true;
+      context.tryStoreOperation(() -> state.writeValue(RAISED_SINCE_KEY, new byte[1]));
+      context.requestSync();
+    }
+    isSinceInitialized = true;
+  }
+
+  boolean wasSinceRaised() {
+    return wasSinceRaised;
   }
 
   long getSinceMillis() {
@@ -117,6 +137,7 @@ final class ProvisionalFloors {
   }
 
   void setSinceMillis(long newSinceMillis) {
+    removeCompletedAuthors();
     sinceMillis = newSinceMillis;
     invalidateSnapshot();
     byte[] value = WireWriter.encodeValue(writer -> writer.writeVarint(newSinceMillis));
@@ -243,6 +264,26 @@ final class ProvisionalFloors {
       }
     }
     return damagedAuthors.size() > previousCount;
+  }
+
+  /** Lets {@code since} apply again to each author whose owed history has been fetched. */
+  void removeCompletedAuthors() {
+    context.tryStoreOperation(
+        () -> {
+          damagedAuthors.removeIf(
+              author -> log.getDamagedFeedLength(author) == 0 && isHistoryComplete(author));
+          refusalsByAuthor
+              .keySet()
+              .removeIf(author -> isHolderNeeded(author) && isHistoryComplete(author));
+        });
+  }
+
+  /** A read error makes {@link #isHistoryExcluded} false, and makes this method throw. */
+  private boolean isHistoryComplete(MemberId author) {
+    return !isHistoryExcluded(author)
+        && log.getOpenFloors().stream()
+            .noneMatch(
+                floor -> floor.credential().getMemberId().equals(author) && !isPruned(floor));
   }
 
   private boolean isLastResort(MemberId author) {

@@ -5,11 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.balticrelay.protocol.identity.DeviceClass;
 import io.balticrelay.protocol.message.VerifiedRange;
 import io.balticrelay.protocol.reconciliation.ResponseFrame;
+import io.balticrelay.protocol.retention.FloorResponse;
+import io.balticrelay.protocol.wire.Frame;
 import io.balticrelay.protocol.wire.WireWriter;
+import io.balticrelay.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The fetch of the history below a floor. */
@@ -119,6 +123,93 @@ class HistoryFetchTest extends RetentionFleet {
     fleet.advanceTime(10_000);
 
     assertThat(phone.getLog().getPostIds()).isEqualTo(expectedIds);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, false", "3, false", "2, true"})
+  void appendsPostThatMergesPrunedBranchWhileItHoldsTheOther(int sideCount, boolean hasHolder) {
+    setRetention(1, 7);
+    List<Long> expectedIds = postMessages(3);
+    List<VerifiedRange> mainRanges = author.getLog().getRanges();
+    author.restartWithEmptyDisk();
+    author.service.followChannel(CHANNEL);
+    fleet.linkDevices(author, fleet.addDevice(DeviceClass.PHONE));
+    List<Long> sideIds = postMessages(sideCount);
+    author.disconnect();
+    fleet.linkToAll(author, laptops);
+    laptops.get(3).getLog().isPruningEnabled = !hasHolder;
+    fleet.advanceTime(20_000);
+    skipDays(1);
+    skipDays(8);
+    assertThat(author.getLog().getMessageCount()).isZero();
+    expectedIds.addAll(hasHolder ? sideIds : List.of());
+    expectedIds.addAll(postMessages(2));
+    FakeDevice phone = fleet.addFollower(DeviceClass.PHONE);
+    FakeFleet.storeRanges(List.of(phone), mainRanges);
+
+    fleet.linkToAll(phone, laptops);
+    fleet.advanceTime(20_000);
+
+    assertThat(phone.getLog().getPostIds()).isEqualTo(expectedIds);
+    assertThat(phone.getLog().gapCount).isEqualTo(hasHolder ? 0 : 1);
+    assertThat(phone.getStatus().isCaughtUp()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void takesFloorOfOnePeerDuringDownloadOnlyIfSourceHasFailed(boolean hasSourceFailed) {
+    setRetention(1, 7);
+    List<Long> expectedIds = postMessages(5);
+    List<VerifiedRange> ranges = author.getLog().getRanges();
+    skipDays(8);
+    FakeDevice holder = fleet.addFollower(DeviceClass.LAPTOP);
+    FakeDevice phone = fleet.addFollower(DeviceClass.PHONE);
+    FakeFleet.storeRanges(List.of(holder), ranges);
+    FakeFleet.storeRanges(List.of(phone), ranges.subList(0, 1));
+    fleet.linkDevices(phone, holder);
+    List<Frame> responses = new ArrayList<>();
+    FakeLink link = holder.findLink(phone);
+    link.filter =
+        frame ->
+            (frame instanceof ResponseFrame || frame instanceof FloorResponse)
+                    && responses.add(frame)
+                ? null
+                : frame;
+    fleet.advanceTime(1_000);
+
+    fleet.linkDevices(phone, laptops.get(1));
+    fleet.advanceTime(8_000);
+    if (!hasSourceFailed) {
+      link.filter = frame -> frame;
+      responses.forEach(link::sendFrame);
+    }
+    fleet.advanceTime(20_000);
+
+    assertThat(phone.getLog().getPostIds())
+        .isEqualTo(hasSourceFailed ? expectedIds.subList(0, 1) : expectedIds);
+    assertThat(phone.getLog().getFloors(author.id)).hasSize(hasSourceFailed ? 1 : 0);
+    assertThat(phone.getStatus().isCaughtUp()).isTrue();
+  }
+
+  @Test
+  @ExpectedFailure("pruned posts of release 0.1.0 follow their successors if a holder links late")
+  void keepsOrderOfUntimedPostsThatLateHolderHasReceivedRecently() {
+    List<VerifiedRange> untimed = fleet.extendFeed(author.authenticator, null, 3, 10);
+    setRetention(1, 7);
+    FakeFleet.storeRanges(laptops, untimed);
+    skipDays(1);
+    skipDays(8);
+    postMessages(2);
+    FakeDevice phone = fleet.addFollower(DeviceClass.PHONE);
+    fleet.linkDevices(phone, laptops.get(1));
+    fleet.advanceTime(60_000);
+    FakeDevice holder = fleet.addFollower(DeviceClass.LAPTOP);
+    FakeFleet.storeRanges(List.of(holder), untimed);
+
+    fleet.linkDevices(phone, holder);
+    fleet.advanceTime(10_000);
+
+    assertThat(phone.getLog().getPostIds()).isSorted();
   }
 
   /** Returns a follower that has requested from {@code holder} what its other peers have pruned. */

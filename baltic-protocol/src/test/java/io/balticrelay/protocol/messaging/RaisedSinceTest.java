@@ -20,6 +20,7 @@ class RaisedSinceTest extends RetentionFleet {
 
   @BeforeEach
   void createBacklog() {
+    phone.service.setSince(CHANNEL, 0); // A node sets the option with each follow.
     expectedIds.addAll(postMessages(1));
     phone.disconnect();
     oldIds = postMessages(5);
@@ -60,6 +61,76 @@ class RaisedSinceTest extends RetentionFleet {
     fleet.advanceTime(10_000);
 
     assertThat(phone.getLog().contains(held)).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void skipsOlderBacklogAgainAfterFetchOfHiddenHistory(boolean isRepair) {
+    FeedPosition held = phone.getLog().getHeads().get(0);
+    phone.service.setSince(CHANNEL, sinceMillis);
+    fleet.linkToAll(phone, laptops);
+    fleet.advanceTime(10_000);
+    if (isRepair) {
+      phone.getLog().loseMessage(held);
+      phone.store.damageListener.accept(CHANNEL);
+    } else {
+      laptops.get(3).disconnect();
+      author.postMessage();
+    }
+    fleet.advanceTime(40_000);
+    assertThat(phone.getLog().getOpenFloors()).isEmpty();
+    phone.getLog().getDamagedSpans().clear();
+    phone.getLog().damagedFeedLengths.clear();
+    phone.disconnect();
+    fleet.linkToAll(laptops.get(3), laptops);
+    List<Long> excludedIds = postMessages(5);
+    skipDays(2);
+    List<Long> recentIds = postMessages(1);
+
+    phone.service.setSince(CHANNEL, getWallTimeMillis() - DAY_MILLIS);
+    fleet.linkToAll(phone, laptops);
+    fleet.advanceTime(10_000);
+
+    assertThat(phone.getLog().getPostIds())
+        .containsAll(recentIds)
+        .doesNotContainAnyElementsOf(excludedIds);
+  }
+
+  @Test
+  void keepsNewFollowerBehindUntilHolderSuppliesSkippedBacklog() {
+    phone.service.setSince(CHANNEL, sinceMillis);
+    fleet.linkToAll(phone, laptops);
+    fleet.advanceTime(10_000);
+    phone.disconnect();
+    FakeDevice follower = fleet.addFollower(DeviceClass.PHONE);
+
+    fleet.linkDevices(follower, phone);
+    for (int elapsedMillis = 0; elapsedMillis < 60_000; elapsedMillis += 100) {
+      fleet.advanceTime(100);
+      assertThat(follower.getStatus().isCaughtUp()).isFalse();
+    }
+
+    fleet.linkDevices(follower, author);
+    fleet.advanceTime(10_000);
+    assertThat(follower.getLog().getPostIds()).isEqualTo(author.getLog().getPostIds());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void skipsBacklogAboveHeldMessagesOnlyIfSinceWasRaised(boolean wasRaised) {
+    if (wasRaised) {
+      phone.service.setSince(CHANNEL, sinceMillis);
+      fleet.advanceTime(1_000);
+    }
+    phone.restartProcess();
+
+    phone.service.followChannel(CHANNEL);
+    phone.service.setSince(CHANNEL, sinceMillis);
+    fleet.linkToAll(phone, laptops);
+    fleet.advanceTime(10_000);
+
+    expectedIds.addAll(1, wasRaised ? List.of() : oldIds);
+    assertThat(phone.getLog().getPostIds()).isEqualTo(expectedIds);
   }
 
   @Test
