@@ -1,11 +1,13 @@
 package io.balticrelay.store;
 
 import io.balticrelay.protocol.message.Hash;
+import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.protocol.message.MessageRange;
 import io.balticrelay.protocol.message.VerifiedRange;
 import io.balticrelay.protocol.port.ChannelLog.AppendResult;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +30,7 @@ final class HiddenBranchCopier {
   }
 
   boolean hasPendingCopy(long sinceMillis) throws IOException {
-    return findPendingCopy(sinceMillis) != null;
+    return !listPendingCopies(sinceMillis).isEmpty();
   }
 
   /** Returns null if no copy is pending, or if its source is damaged. */
@@ -58,9 +60,35 @@ final class HiddenBranchCopier {
     return new FeedMatcher.AppendPlan(AppendResult.APPENDED, range, header);
   }
 
-  /** Returns the pending copy with the lowest sequence number, or null. */
+  /**
+   * Returns the pending copy with the lowest clock, and then sequence number, or null. A post that
+   * merges a longer branch has a lower sequence number than its dependency, but a higher clock.
+   */
   private @Nullable PendingCopy findPendingCopy(long sinceMillis) throws IOException {
     PendingCopy first = null;
+    for (PendingCopy copy : listPendingCopies(sinceMillis)) {
+      if (first == null || hasLowerClock(copy, first)) {
+        first = copy;
+      }
+    }
+    return first;
+  }
+
+  /** Returns false if either message is damaged or has no header. */
+  private boolean hasLowerClock(PendingCopy copy, PendingCopy other) throws IOException {
+    long clock = readClock(copy);
+    return clock > 0 && clock < readClock(other);
+  }
+
+  private long readClock(PendingCopy copy) throws IOException {
+    VerifiedRange range = readRange(copy);
+    MessageHeader header = range == null ? null : range.range().posts().get(0).header();
+    return header == null ? 0 : header.clock();
+  }
+
+  /** Returns the pending copy of each hidden branch, ordered by sequence number. */
+  private List<PendingCopy> listPendingCopies(long sinceMillis) throws IOException {
+    List<PendingCopy> copies = new ArrayList<>();
     for (Branch source : feed.getBranches()) {
       if (source.getKind() != Branch.Kind.HIDDEN || source.getMaxTimestamp() < sinceMillis) {
         continue;
@@ -70,11 +98,12 @@ final class HiddenBranchCopier {
           target == null
               ? source.getFirstHeldSequence()
               : target.findLostOrNextSequence(source.getFirstHeldSequence());
-      if (source.isAvailable(sequence) && (first == null || sequence < first.sequence())) {
-        first = new PendingCopy(source, target, sequence);
+      if (source.isAvailable(sequence)) {
+        copies.add(new PendingCopy(source, target, sequence));
       }
     }
-    return first;
+    copies.sort(Comparator.comparingLong(PendingCopy::sequence));
+    return copies;
   }
 
   /** Returns the copy that ends at a held message of {@code source}, or null. */

@@ -101,6 +101,21 @@ class HiddenBranchTest extends SmallStoreFixture {
   }
 
   @Test
+  void deliversLongerSideBranchBeforeLaterPostsOfShorterOne() {
+    TestMessage main = TestMessage.createAt(CAROL, feed.get(0), 100, 10);
+    TestMessage merge = TestMessage.createAt(CAROL, main, 101, 11);
+    addHiddenFloor();
+    store.getLog().addFloor(merge.toFloor().withReason(FeedFloor.Reason.EXCLUDED), false);
+    store.appendSingly(feed.subList(0, 4));
+    store.appendSingly(List.of(main, merge));
+    assertDelivered();
+
+    deliverHiddenMessages();
+
+    assertDelivered(1L, 2L, 3L, 4L, 100L, 101L);
+  }
+
+  @Test
   void keepsCopiesWhoseSourceIsPruned() throws IOException {
     appendAboveHiddenFloor();
     store.appendSingly(feed.subList(0, 4));
