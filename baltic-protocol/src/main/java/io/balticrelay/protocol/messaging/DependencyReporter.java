@@ -12,6 +12,7 @@ import io.balticrelay.protocol.message.HeaderExtension;
 import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.protocol.message.MessageRange;
 import io.balticrelay.protocol.port.RangeQuery;
+import io.balticrelay.protocol.port.RangeResult;
 import io.balticrelay.protocol.reconciliation.Statement;
 import io.balticrelay.protocol.replication.SavedLengths;
 import java.util.ArrayDeque;
@@ -58,7 +59,7 @@ final class DependencyReporter {
   private boolean isScanRunning;
   private boolean hasScanReported;
   private int remainingTickCount;
-  private int remainingPredecessorCount;
+  private long remainingPredecessorCount;
 
   /** Without a stored value, the channels are taken as scanned until the device is first online. */
   private boolean isScanRequired;
@@ -190,18 +191,39 @@ final class DependencyReporter {
             pendingQueries.stream().limit(MAX_READ_COUNT).collect(Collectors.toList()),
             MAX_READ_BYTES,
             results -> {
-              results.forEach(
-                  result -> {
-                    RangeQuery query = pendingQueries.remove();
-                    long sequence = query.firstSequence() - 1;
-                    if (scanRanges(source, result.ranges())
-                        && sequence > 0
-                        && remainingPredecessorCount-- > 0) {
-                      pendingQueries.add(new RangeQuery(query.head(), sequence, sequence));
-                    }
-                  });
+              for (RangeResult result : results) {
+                int branchCount = pendingQueries.size();
+                RangeQuery next = scanResult(source, pendingQueries.remove(), result, branchCount);
+                if (next != null) {
+                  pendingQueries.add(next);
+                }
+              }
               scanMessages(session, pendingQueries);
             });
+  }
+
+  /**
+   * Returns the next query of the branch, or null. Its length doubles after a complete result, and
+   * halves after one that a floor, damage or {@link #MAX_READ_BYTES} has truncated.
+   */
+  private @Nullable RangeQuery scanResult(
+      Channel source, RangeQuery query, RangeResult result, int branchCount) {
+    List<MessageRange> ranges = result.ranges();
+    long length = query.lastSequence() - query.firstSequence() + 1;
+    if (length > 1
+        && (ranges.isEmpty()
+            || ranges.get(ranges.size() - 1).getLastSequence() < query.lastSequence())) {
+      remainingPredecessorCount += length / 2;
+      return new RangeQuery(query.head(), query.firstSequence() + length / 2, query.lastSequence());
+    }
+    long lastSequence = query.firstSequence() - 1;
+    if (!scanRanges(source, ranges) || lastSequence == 0 || remainingPredecessorCount <= 0) {
+      return null;
+    }
+    long maxLength = Math.max(1, remainingPredecessorCount / branchCount);
+    long nextLength = Math.min(Math.min(2 * length, lastSequence), maxLength);
+    remainingPredecessorCount -= nextLength;
+    return new RangeQuery(query.head(), lastSequence - nextLength + 1, lastSequence);
   }
 
   /** Reports {@code ranges}, and returns whether their predecessor has to be read too. */

@@ -11,6 +11,7 @@ import io.balticrelay.protocol.message.HeaderExtension;
 import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.message.VerifiedRange;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -131,6 +132,35 @@ class DependencyEvidenceTest {
     fleet.advanceTime(30_000);
 
     assertThat(getJobsState()).isEqualTo(SyncState.BEHIND);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {10, 5_000})
+  void newFollowReadsIncompleteFrontiersAsRanges(int payloadBytes) {
+    long timeMillis = fleet.scheduler.getWallTimeMillis();
+    List<Dependency> job = List.of(new Dependency(JOBS, 1, 1).withTimestamp(timeMillis - 1));
+    MessageHeader header = new MessageHeader(timeMillis, timeMillis, List.of());
+    List<VerifiedRange> feed = new ArrayList<>();
+    for (int index = 0; index < 4_000; index++) {
+      List<Dependency> direct = index == 1 ? job : List.of();
+      Post post =
+          fleet
+              .createPost(payloadBytes)
+              .withHeader(HeaderExtension.setFrontier(header, direct, List.of(), false));
+      Hash previousHash = index == 0 ? Hash.ZERO : feed.get(index - 1).getLastHash();
+      feed.add(author.authenticator.signPosts(CHAT, index + 1, previousHash, List.of(post)));
+    }
+    FakeFleet.storeRanges(List.of(reader, chatHolders.get(1)), feed);
+    chatHolders.get(1).disconnect();
+    fleet.linkDevices(reader, chatHolders.get(1));
+    fleet.advanceTime(30_000);
+    reader.getLog().rangeReadCount = 0;
+
+    reader.service.followChannel(JOBS);
+    fleet.advanceTime(30_000);
+
+    assertThat(getJobsState()).isEqualTo(SyncState.BEHIND);
+    assertThat(reader.getLog().rangeReadCount).isLessThan(100);
   }
 
   private void postJobAndChat(boolean isSaved) {

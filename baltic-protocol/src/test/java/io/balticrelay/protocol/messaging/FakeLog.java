@@ -42,6 +42,8 @@ final class FakeLog implements ChannelLog {
   /** Whether {@link #readRanges} reports a transient failure. */
   boolean isReadFailing;
 
+  int rangeReadCount;
+
   /** Runs at the start of {@link #findFloor}, which a real log executes on another thread. */
   Runnable floorSearchHook = () -> {};
 
@@ -378,6 +380,7 @@ final class FakeLog implements ChannelLog {
   @Override
   public void readRanges(
       List<RangeQuery> queries, int maxPayloadBytes, Consumer<List<RangeResult>> callback) {
+    rangeReadCount++;
     List<RangeResult> results =
         RangeResult.collectResults(queries, maxPayloadBytes, this::readFirstRange);
     callbackExecutor.execute(() -> callback.accept(results));
