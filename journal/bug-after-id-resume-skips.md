@@ -13,5 +13,5 @@
   The device's files are then those of a device that never had the lost history, on which the identical request is correct.
   Detecting the restore would not help: a reader of the lost log and a reader of the new log send the same offset and id to the same
   node, and need opposite answers. Refusing both would end every resume by `after_id` on that device. After a restart without such a reader,
-  the node cannot tell either: the device stream and earlier releases leave no record, and a power loss erases unsynced ones.
+  the node cannot tell either: earlier releases leave no record, and a power loss erases unsynced ones.
 - **Test.** `ResumeAfterIdTest`, where the two readers' identical requests are a passing test and an expected failure. The audit's case of a damaged log now requires 410 for another prefix.

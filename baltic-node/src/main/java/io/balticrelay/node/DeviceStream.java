@@ -215,8 +215,7 @@ final class DeviceStream {
       Cursor cursor, ReaderState state, Selection selection, int maxPayloadBytes) {
     List<IndexRecord> records = limitPayloadBytes(selection.records(), maxPayloadBytes);
     BitSet unmarkedGaps = new BitSet();
-    StoredMessage[] storedMessages =
-        readStoredMessages(records, selection.names().keySet(), unmarkedGaps);
+    StoredMessage[] storedMessages = readStoredMessages(records, selection.names(), unmarkedGaps);
     long prunedCount = cursor.getUnmarkedCount();
     List<Message> messages = new ArrayList<>();
     boolean hasSkipped = selection.hasSkipped();
@@ -368,7 +367,7 @@ final class DeviceStream {
    *     holds
    */
   private StoredMessage[] readStoredMessages(
-      List<IndexRecord> records, Set<ChannelId> channels, BitSet unmarkedGaps) {
+      List<IndexRecord> records, Map<ChannelId, String> names, BitSet unmarkedGaps) {
     Integer[] indexes = new Integer[records.size()];
     Arrays.setAll(indexes, index -> index);
     Arrays.sort(
@@ -387,7 +386,8 @@ final class DeviceStream {
           && records.get(indexes[end]).offset() == first.offset() + end - start) {
         end++;
       }
-      if (channels.contains(first.channel()) && !first.isGap()) {
+      String name = names.get(first.channel());
+      if (name != null && !first.isGap()) {
         ChannelReader reader = streams.getReader(first.channel());
         long afterOffset = Math.max(first.offset() - 1, reader.getFloorOffset());
         long lastOffset = first.offset() - 1 + end - start;
@@ -400,6 +400,7 @@ final class DeviceStream {
           int position = start + (int) (afterOffset + 1 - first.offset());
           unmarkedGaps.set(
               indexes[position], !part.isEmpty() && reader.followsUnmarkedGap(part.get(0)));
+          messageFactory.recordServedMessages(name, part);
           for (StoredMessage message : part) {
             messages[indexes[position++]] = message;
           }

@@ -25,6 +25,11 @@ final class MessageFactory {
     this.isRevoked = isRevoked;
   }
 
+  /** Records consecutive {@code messages}, whose offsets and ids a reader may resume with. */
+  void recordServedMessages(String channel, List<StoredMessage> messages) {
+    servedOffsets.recordMessages(channel, messages);
+  }
+
   /** Adds a message of a history page, and records it as served; see the other overload. */
   boolean addMessage(List<Message> output, String channel, StoredMessage stored) {
     if (stored.offset() > 0) {

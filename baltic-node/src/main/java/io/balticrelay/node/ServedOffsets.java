@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
  * Supplies the prefix hash that a reader lacks if it resumes with an offset and a message id.
  *
  * <p>The directory {@code identity/served-offsets} outlasts the store. For each offset that a
- * channel's stream has served, a file there has a hash of the message id and the prefix hash. No
+ * stream or page has served, a file there has a hash of the message id and the prefix hash. No
  * entry is overwritten: a log with other entries uses the channel's next file. The files are not
  * synced, and a failure only weakens the check. Thread-safe; the methods block on the disk.
  */
@@ -54,9 +54,7 @@ final class ServedOffsets {
     highestOffsets.merge(channelName, offset, Math::max);
   }
 
-  /**
-   * Stores the entries of consecutive {@code messages}, before the channel's stream serves them.
-   */
+  /** Stores the entries of consecutive {@code messages}, before they are served. */
   void recordMessages(String channelName, List<StoredMessage> messages) {
     if (messages.isEmpty()) {
       return;

@@ -105,13 +105,17 @@ class ResumeAfterIdTest {
     } else {
       resumeAfter(second);
     }
-    reader.closeProcess();
-    reader.replaceStore(false);
-    fetchPosts(2, 1, 0);
-    reader.closeProcess();
-    reader.startProcess(true);
 
-    assertRefusal();
+    assertRefusalAfterStoreLossAndRestart();
+  }
+
+  @Test
+  void recordsMessagesOfDeviceStream() throws IOException {
+    FileTrees.deleteTree(reader.directory.resolve("identity/served-offsets"));
+    reader.startProcess(true);
+    assertThat(readMessages(reader.getNode().subscribeAll(Cursor.START))).hasSize(2);
+
+    assertRefusalAfterStoreLossAndRestart();
   }
 
   @Test
@@ -143,6 +147,16 @@ class ResumeAfterIdTest {
       world.runFor(30_000);
       author.closeProcess();
     }
+  }
+
+  private void assertRefusalAfterStoreLossAndRestart() throws IOException {
+    reader.closeProcess();
+    reader.replaceStore(false);
+    fetchPosts(2, 1, 0);
+    reader.closeProcess();
+    reader.startProcess(true);
+
+    assertRefusal();
   }
 
   private void assertRefusal() {
