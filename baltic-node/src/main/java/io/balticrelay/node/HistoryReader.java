@@ -12,9 +12,11 @@ import io.balticrelay.store.HistoryPage;
 import io.balticrelay.store.StoredMessage;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -118,6 +120,9 @@ final class HistoryReader {
   }
 
   private HistoryPage readStoredPage(String name, HistoryQuery query, List<VerifiedRange> preview) {
+    // Read first, so that the page omits no message that is appended between the two reads.
+    Set<MessageId> storedIds =
+        preview.isEmpty() ? Set.of() : engine.diskReads.runRead(() -> findStoredIds(name, preview));
     HistoryPage page =
         engine.diskReads.runRead(
             () ->
@@ -125,12 +130,29 @@ final class HistoryReader {
                     .store
                     .getReader(ChannelId.fromName(name))
                     .readHistory(query.before, query.limit, query.maxPayloadBytes));
-    return preview.isEmpty() ? page : mergePreview(page, preview, query);
+    return preview.isEmpty() ? page : mergePreview(page, preview, storedIds, query);
   }
 
-  /** Returns the page with the previewed messages that belong to it, which have offset 0. */
+  private Set<MessageId> findStoredIds(String name, List<VerifiedRange> preview) {
+    ChannelReader reader = engine.store.getReader(ChannelId.fromName(name));
+    Set<MessageId> storedIds = new HashSet<>();
+    for (VerifiedRange verified : preview) {
+      for (Post post : verified.range().posts()) {
+        if (reader.hasPost(verified.range().author(), post.id())) {
+          storedIds.add(new MessageId(verified.range().author(), post.id()));
+        }
+      }
+    }
+    return storedIds;
+  }
+
+  /**
+   * Returns the page with the previewed messages that belong to it, which have offset 0. A post
+   * that was signed on several branches is previewed at its earliest copy, unless {@code storedIds}
+   * or the page has it.
+   */
   static HistoryPage mergePreview(
-      HistoryPage page, List<VerifiedRange> preview, HistoryQuery query) {
+      HistoryPage page, List<VerifiedRange> preview, Set<MessageId> storedIds, HistoryQuery query) {
     NavigableMap<ConversationPosition, StoredMessage> candidates = new TreeMap<>();
     for (VerifiedRange verified : preview) {
       MessageRange range = verified.range();
@@ -149,6 +171,12 @@ final class HistoryReader {
         candidates.put(message.getConversationPosition(), message);
       }
     }
+    Set<MessageId> knownIds = new HashSet<>(storedIds);
+    page.messages()
+        .forEach(message -> knownIds.add(new MessageId(message.author(), message.postId())));
+    candidates
+        .values()
+        .removeIf(message -> !knownIds.add(new MessageId(message.author(), message.postId())));
     if (query.before != null) {
       candidates.tailMap(query.before, true).clear();
     }

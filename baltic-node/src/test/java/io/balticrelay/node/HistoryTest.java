@@ -6,12 +6,14 @@ import static io.balticrelay.node.TestDeployment.decodePayloads;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.balticrelay.node.BalticException.Reason;
+import io.balticrelay.protocol.message.MessageRange;
 import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.message.VerifiedRange;
 import io.balticrelay.store.HistoryPage;
 import io.balticrelay.store.StoredMessage;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -51,12 +53,34 @@ class HistoryTest {
         HistoryQuery.NEWEST.withBefore(
             createStoredMessage(range, 5).getConversationPosition().toString());
 
-    HistoryPage merged = HistoryReader.mergePreview(page, List.of(range, range), query);
+    HistoryPage merged = HistoryReader.mergePreview(page, List.of(range, range), Set.of(), query);
 
     assertThat(merged.messages()).extracting(StoredMessage::sequence).containsExactly(4L, 3L, 2L);
     assertThat(merged.messages()).extracting(StoredMessage::offset).containsExactly(0L, 0L, 2L);
-    assertThat(HistoryReader.mergePreview(page, List.of(range), query.withLimit(1)).messages())
+    assertThat(
+            HistoryReader.mergePreview(page, List.of(range), Set.of(), query.withLimit(1))
+                .messages())
         .hasSize(1);
+  }
+
+  @Test
+  void previewsNoSecondCopyOfAPostThatWasSignedTwice() {
+    LogFixture author = new LogFixture(directory);
+    author.signMessages("chat", 1, 2, 3);
+    VerifiedRange original = author.getRanges("chat").get(0);
+    MessageRange range = original.range();
+    VerifiedRange repeat =
+        new VerifiedRange(
+            new MessageRange(
+                range.author(), 11, original.getLastHash(), null, range.posts(), range.signature()),
+            original.hashes());
+    HistoryPage page = new HistoryPage(List.of(createStoredMessage(original, 2)), false, false);
+    Set<MessageId> storedIds = Set.of(new MessageId(range.author(), range.posts().get(0).id()));
+
+    HistoryPage merged =
+        HistoryReader.mergePreview(page, List.of(repeat, original), storedIds, HistoryQuery.NEWEST);
+
+    assertThat(merged.messages()).extracting(StoredMessage::sequence).containsExactly(3L, 2L);
   }
 
   private static StoredMessage createStoredMessage(VerifiedRange range, int sequence) {

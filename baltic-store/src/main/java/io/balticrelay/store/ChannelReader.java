@@ -472,6 +472,14 @@ public final class ChannelReader {
         });
   }
 
+  /** Returns whether a durable message on any branch of {@code author} has {@code postId}. */
+  public boolean hasPost(MemberId author, long postId) {
+    return readLog(
+        (log, end, records) ->
+            records.getView().findPosts(author.value(), postId, postId).stream()
+                .anyMatch(row -> row.position() < end.position()));
+  }
+
   /** Returns whether retention has removed {@code post} of {@code author} from this log. */
   public boolean hasPrunedPost(MemberId author, Post post) {
     return readLog((log, end, records) -> log.getTombstones().containsPost(author, post));
