@@ -131,6 +131,20 @@ public final class StageReads {
           receivedOffsets.addAll((List<Long>) offsets);
         }
       }
+      case "polledLoop" -> {
+        CompletableFuture<Void> loop = runReadLoop(read);
+        while (!loop.isDone()) {
+          try {
+            loop.get(TIMEOUT_MILLIS, MILLISECONDS);
+          } catch (TimeoutException e) {
+            ClientSupport.sleepMillis(WORK_MILLIS);
+          }
+        }
+      }
+      case "combinedArgument" ->
+          storeResult(
+              CompletableFuture.completedFuture("schema")
+                  .thenCombine(read, (schema, batch) -> decodeMessages(batch)));
       default -> throw new IllegalArgumentException("unknown case " + caseName);
     }
   }
@@ -143,6 +157,13 @@ public final class StageReads {
   private CompletableFuture<Void> storeMessagesAsync(List<Message> messages) {
     List<Long> offsets = decodeMessages(messages);
     return CompletableFuture.runAsync(() -> storeOffsetsSlowly(offsets), executor);
+  }
+
+  private CompletableFuture<Void> runReadLoop(CompletableFuture<List<Message>> read) {
+    return read.thenCompose(
+        batch ->
+            CompletableFuture.runAsync(() -> storeOffsetsSlowly(decodeMessages(batch)), executor)
+                .thenCompose(unused -> runReadLoop(subscription.readNext())));
   }
 
   private void storeOffsetsSlowly(List<Long> offsets) {

@@ -28,11 +28,12 @@ MESSAGE_COUNT = 40
 CASE_NAMES = ["apply", "applyAsync", "compose", "applyToEither", "applyThenLog", "completeOnTimeout", "consumerTimeout"]
 
 
-def check_offsets(cluster: Cluster, case_names: list[str]) -> str:
+def check_offsets(cluster: Cluster, case_names: list[str], start_delay_s: float = 0) -> str:
     """Runs case_names of StageReads while another member posts, and requires each to receive every offset once."""
     contact, *_ = cluster.start_nodes([[CHANNEL]] * 4)
     program = JavaProgram(cluster, "StageReads", enroll_device(cluster).data_directory, contact.udp_address, *case_names)
     program.read_value("ready")
+    time.sleep(start_delay_s)
     generator = random.Random(1)
     for _ in range(MESSAGE_COUNT):
         post_lines(contact, ["reading"])
