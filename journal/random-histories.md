@@ -131,15 +131,32 @@ were steps already. On 250fb076, 589 of the first 600 passed, with only the firs
 | 1000000001343, 1000000001528, on 6207c05c | A wrong order in a forked feed, and pruned content on disk. Not traced. |
 | 1000000001493 | The test hangs at a close: on its only thread, one worker task waits for a log that another is to load. |
 
-On 19cfc1c1, 295 of 300 further seeds passed. The other five are not traced to a cause:
+On 19cfc1c1, 295 of 300 further seeds passed. On 565fdc58, 1,590 of 1,600 passed (400 from 1000000003000, and 1,200 from 1000000004000).
+The order fixer, a model, traced each seed below on a commit on which it fails. `…` stands for 100000000. No excuse was widened.
 
-| Seed | Result |
-| --- | --- |
-| 1000000002017 | A wrong order after pruning, with a wrong clock. |
-| 1000000002033 | A follower loses its store, sets `since` and removes it. It is `current` without a saved post. |
-| 1000000002141 | A damaged message is not repaired. |
-| 1000000002190 | After a kill, a post during a read error overtakes the author's last post in another channel. |
-| 1000000002231 | A restored author's post stays unsaved. |
+| Seeds | Commit | Violation | Cause | State |
+| --- | --- | --- | --- | --- |
+| …2033 | 565fdc58 | `false_caught_up` | After a lower `since`, the fetch of one branch starts above the floor of another. | The cause of [`lowered_since_misses_fork`](bug-lowered-since-misses-fork.md). |
+| …2141 | 19cfc1c1 | `deleted` | Damage below a raised `since`. | Fixed. Both seeds pass on that commit with only bc4e1fbd and 50d02a59 applied. |
+| …2190 | 19cfc1c1 | `device_order` | A post was signed while an own head was unreadable. | Fixed, likewise. |
+| …4494 | 565fdc58 | `page_duplicate` | A preview had the second copy of a post that was signed twice. | [Fixed](bug-preview-repeats-post.md). |
+| …4577, …5163 | 565fdc58 | `device_order` | After the loss of `state`, a post names no message of a channel whose log cannot be opened. | Passed to the store's fixer. |
+| …2231 | 565fdc58 | `unsaved` | An author loses its store, recovers two unsaved messages, and counts them as saved. Then every copy is lost or revoked. The author stays `behind`, by reading because a header in another channel names them, and signs no post in that channel. | Open until `forget-backlog`; see below. |
+| 99420160, 99420192 | 50112f45 | `unsaved` | The same wait, for a message that was saved and has no holder online. | Promise 2 requires the wait. The model checks that `forget-backlog` ends it, and both pass on 565fdc58. |
+| …2017 | 565fdc58 | `order` | One peer's pruned floor is accepted after the other votes time out on a slow link. The author's clock was years ahead, so a later holder refutes the floor after its successors were delivered. | Open: the limit in [bug-sole-witness-floor-order.md](bug-sole-witness-floor-order.md). |
+| …4020 | 565fdc58 | `exception` | `readAvailable` on the device stream waits for as long as a log cannot be opened. …4021 and …4945 time out in the same call. | Open; it costs time during the fault. |
+| …4325, …4496 | 565fdc58 | `forgotten_backlog` | The state is `behind` after a start with a damaged byte, and ends without a new message. | The model's report of a repair; see below. |
+| …4443 | 565fdc58 | `held_back` | A post waits for its offline author's private post of 5 ms earlier. The model counts a predecessor only once its storing is confirmed. | The node is right. |
+| …4250, …7276 | 565fdc58, and a later build | `plaintext` | A device prunes, the period is extended, and it requests the pruned range again. That copy is on its disk without an offset, within the new period. | Open, although the policy in force still keeps that content. |
+| …1057, …1078, …1123 | 6207c05c | `plaintext` | Each device had a damaged or long unreadable segment after the post. | They pass on 565fdc58, where the model excuses repaired copies. |
+
+…1009 repeats a post in pages on 6207c05c, and …1090 passes there. Both pass on 565fdc58, and were not traced further.
+
+For …2231, counting a recovered message as unsaved was rejected by reasoning: its receipt is lost with the store, so the author cannot tell it from a saved one,
+and after a second loss it would release or replace a saved message. `DependencyEvidenceTest` has the case as an expected failure, and tests the remedy.
+
+For …2017, the poll about the successors had two votes without a floor, so postponing them until the floor is polled again would cover this seed. That was not
+tried: a holder can still link after any timeout. `HistoryFetchTest` has that case as an expected failure.
 
 The model excuses three effects of damage. The `.index` of a damaged segment is never deleted, because offsets then change even days after the repair.
 A repaired message may outlast its pruning on disk, since its copy starts a new period. A later process may report the damaged bytes again.

@@ -2,6 +2,7 @@ package io.balticrelay.protocol.messaging;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.balticrelay.protocol.channel.ChannelFrame;
 import io.balticrelay.protocol.channel.SyncState;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.DeviceClass;
@@ -11,6 +12,7 @@ import io.balticrelay.protocol.message.HeaderExtension;
 import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.message.VerifiedRange;
+import io.balticrelay.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -161,6 +163,52 @@ class DependencyEvidenceTest {
 
     assertThat(getJobsState()).isEqualTo(SyncState.BEHIND);
     assertThat(reader.getLog().rangeReadCount).isLessThan(100);
+  }
+
+  @Test
+  @ExpectedFailure("an own message that was recovered from one peer counts as saved")
+  void signsPostAfterLossOfARecoveredUnsavedMessage() {
+    long postId = postAfterLossOfRecoveredMessage();
+
+    assertThat(author.getLog().findOwnPost(postId)).isNotNull();
+  }
+
+  @Test
+  void signsPostAfterLossOfARecoveredUnsavedMessageOnceTheBacklogIsForgotten() {
+    long postId = postAfterLossOfRecoveredMessage();
+
+    author.service.forgetBacklog(CHAT);
+    fleet.advanceTime(30_000);
+
+    assertThat(author.getLog().findOwnPost(postId)).isNotNull();
+  }
+
+  private long postAfterLossOfRecoveredMessage() {
+    fleet.linkDevices(author, reader);
+    author.postMessage();
+    fleet.advanceTime(20_000);
+    restartAuthorWithEmptyDisk(List.of(reader));
+    author.disconnect();
+    author.service.postMessage(JOBS, fleet.createPost(10), failure -> {});
+    FakeDevice jobHolder = jobHolders.get(0);
+    jobHolders.forEach(FakeDevice::disconnect);
+    jobHolder.service.followChannel(JOBS);
+    fleet.linkDevices(author, jobHolder);
+    author.findLink(jobHolder).filter =
+        frame -> frame instanceof ChannelFrame named && named.channel().equals(CHAT) ? null : frame;
+    fleet.advanceTime(20_000);
+    restartAuthorWithEmptyDisk(List.of(jobHolder, chatHolders.get(0)));
+    long postId = author.postMessage();
+    fleet.advanceTime(90_000);
+    return postId;
+  }
+
+  private void restartAuthorWithEmptyDisk(List<FakeDevice> peers) {
+    author.restartWithEmptyDisk();
+    author.service.followChannel(CHAT);
+    author.service.followChannel(JOBS);
+    fleet.linkToAll(author, peers);
+    fleet.advanceTime(20_000);
   }
 
   private void postJobAndChat(boolean isSaved) {

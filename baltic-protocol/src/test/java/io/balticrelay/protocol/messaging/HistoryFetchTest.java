@@ -213,6 +213,29 @@ class HistoryFetchTest extends RetentionFleet {
   }
 
   /** Returns a follower that has requested from {@code holder} what its other peers have pruned. */
+  @Test
+  @ExpectedFailure("a holder that refutes a floor after its timeout supplies history out of order")
+  void keepsOrderOfAuthorWhoseClockIsAheadIfSecondVoteIsLate() {
+    setRetention(1, 7);
+    fleet.wallClockOffsetMillis = 10 * DAY_MILLIS;
+    fleet.advanceTime(20_000);
+    postMessages(3);
+    List<VerifiedRange> oldRanges = author.getLog().getRanges();
+    fleet.wallClockOffsetMillis = 0;
+    skipDays(8);
+    List<Long> newIds = postMessages(2);
+    FakeDevice holder = fleet.addFollower(DeviceClass.LAPTOP);
+    FakeFleet.storeRanges(List.of(holder), oldRanges);
+    FakeDevice phone = fleet.addFollower(DeviceClass.PHONE);
+
+    fleet.linkDevices(phone, laptops.get(1));
+    fleet.advanceTime(20_000);
+    fleet.linkDevices(phone, holder);
+    fleet.advanceTime(10_000);
+
+    assertThat(phone.getLog().getPostIds()).containsAll(newIds).isSorted();
+  }
+
   private FakeDevice startStalledFetch(FakeDevice holder) {
     setRetention(1, 7);
     postMessages(3);
