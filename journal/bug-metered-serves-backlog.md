@@ -7,5 +7,6 @@
   unlinked or uncompared. The own feed, and what a post waits for, are exempt.
 - **Cost.** Where only metered peers can be linked, a backlog pauses for up to 5 s in each minute.
 - **Test.** `FetchSchedulingTest#sparesMeteredSourceWhileAnotherCarrierMayBeLinked`.
-- **Open again.** On a busy machine the script failed in 2 of 4 runs on c3c8f37f and a2aac781, each time in one of its eight returns.
-  It also failed in 2 of 3 runs on 57a7cbb5. The remaining cause is not traced.
+- **A second cause.** On a busy machine the script still failed in about half of its runs, in one of eight returns. The search ran out
+  because the phone [ignored its broker's answers](bug-answer-on-second-connection.md).
+- **Limit.** An unmetered holder that cannot be linked within the 5 s is not awaited.

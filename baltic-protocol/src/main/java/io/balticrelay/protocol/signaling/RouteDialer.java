@@ -274,7 +274,8 @@ public final class RouteDialer {
     /** Returns a third member that can broker the target, or else the target as a contact. */
     private @Nullable Session findBrokerOfContact() {
       Session third = brokers.findBroker(target);
-      return third != null ? third : findSignalingSession();
+      // Of two connections, the broker forwards the answer on the one that findByPeer selects.
+      return third != null ? sessions.findByPeer(third.getPeer()) : findSignalingSession();
     }
 
     private @Nullable Session findSignalingSession() {

@@ -181,8 +181,17 @@ public final class TicketExchange implements SessionTable.Listener {
       return;
     }
     if (handshake.peer != null
-        || !source.equals(handshake.broker)
+        || handshake.broker == null
+        || !source.getPeer().equals(handshake.broker.getPeer())
         || !answer.answerer().id().equals(handshake.offer.target())) {
+      return;
+    }
+    if (!source.equals(handshake.broker)) {
+      // The broker has gained a second connection since the offer, and no other answer will come.
+      sendWithdrawal(source, answer.nonce(), answer.answerer().id());
+      handshakes.failHandshake(
+          handshake,
+          Refusal.of(handshake.offer, Refusal.Reason.BROKER_BUSY, Refusal.MIN_RETRY_MILLIS));
       return;
     }
     handshake.peer = answer.answerer();

@@ -1,6 +1,7 @@
 package io.balticrelay.protocol.membership;
 
 import static io.balticrelay.protocol.identity.DeviceClass.LAPTOP;
+import static io.balticrelay.protocol.identity.DeviceClass.PHONE;
 import static io.balticrelay.protocol.overlay.NatType.CONE;
 import static io.balticrelay.protocol.overlay.NatType.PUBLIC;
 import static io.balticrelay.protocol.overlay.NatType.SYMMETRIC;
@@ -85,6 +86,38 @@ class TicketTest {
     forwardAnswer(answer);
     forwardAnswer(answer);
     assertThat(countOpenedTickets(answer.target(), answer.nonce())).isOne();
+  }
+
+  @Test
+  void repeatsOfferAfterAnAnswerOnASecondConnectionOfItsBroker() {
+    TestNetwork trial = new TestNetwork(1);
+    trial.addMembers(4, PUBLIC, LAPTOP, "crew");
+    trial.runFor(10_000);
+    TestMember phone = trial.addMember(PUBLIC, PHONE, "crew");
+    trial.frameFilter =
+        (sender, frame) -> {
+          if (frame instanceof Answer answer
+              && answer.target().equals(phone.id)
+              && phone.getPeers().contains(sender.id)) {
+            answers.add(answer);
+            return false;
+          }
+          return true;
+        };
+    for (int step = 0; step < 100 && answers.isEmpty(); step++) {
+      trial.runFor(100);
+    }
+    assertThat(phone.getPeers()).hasSize(1);
+    TestMember neighbor = trial.findMember(phone.getPeers().iterator().next());
+    trial.frameFilter = (sender, frame) -> true;
+    neighbor.transport.dialContact(phone.address);
+    trial.runFor(4 * TestNetwork.DELAY_MILLIS);
+
+    Answer answer = answers.get(0);
+    trial.findMember(answer.answerer().id()).transport.injectFrame(neighbor, answer);
+    trial.runFor(3000);
+
+    assertThat(phone.getPeers()).contains(answer.answerer().id());
   }
 
   @Test
