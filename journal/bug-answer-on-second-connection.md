@@ -8,6 +8,10 @@ With the backoff, that outlasted the search for an unmetered source. My guesses 
 **Cause.** The broker had just probed the phone, which is public, and so had a signaling connection beside the link. A broker forwards on the newer
 connection, and the offerer accepted an answer only on the one that had carried the offer. Any public member or LAN contact can be probed like that.
 
-**Fix.** An answer or a relay offer is accepted from the broker's member id, on any connection. The format is unchanged, and there is no cost.
+**Fix.** An offer to a contact selects its broker's connection as the broker does, which other offers already did. If the second connection opens
+between offer and answer, the offerer withdraws the ticket and may offer again after 500 ms. The format is unchanged.
 
-**Test.** `TicketTest#acceptsAnswerOnASecondConnectionOfItsBroker`.
+**Failed attempt.** Accepting the answer on any connection of the broker passed the script 12 times. The simulator's ticket auditor requires one
+connection for offer and answer, however, and reported `unticketed_link` in many seeds. The auditor stays as strict as it was.
+
+**Test.** `TicketTest#repeatsOfferAfterAnAnswerOnASecondConnectionOfItsBroker`.

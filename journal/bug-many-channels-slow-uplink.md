@@ -18,3 +18,9 @@ and towards a peer that has reported congestion on that link.
 
 **Test.** `ManyChannelsTest`. On real processes the script's exchange takes 23 s (one run). With a slow downlink too, the simulated
 case passes, but the script takes 66 s against its deadline of 60 s (one run), and so stays open.
+
+**A failed attempt at the slow downlink.** Two later runs took 61 s and 54 s. In the second, with a build that logged frames, heartbeats were 58% of
+the phone's bytes in each direction. By reading, the phone becomes the root of every channel before a certificate arrives, so both ends send
+certificates. Withholding the phone's until it knew the laptop's root made it worse: no exchange within 70 s (one run). The phone still received
+five heartbeats of 109 kB, and heartbeats without certificates have 17 kB. A fix probably has to pace the beacons across heartbeats, and extend the
+roots' timeouts to match.

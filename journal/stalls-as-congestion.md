@@ -53,3 +53,17 @@ stay saturated, one real run each:
 
 A simulation of that fleet with 40 s of stalls showed both violations too, and their causes: [comparisons of statements](bug-statements-fill-slow-uplink.md) and
 [the wait for a seed](bug-live-messages-renew-seed-timeout.md). With both fixed it has no violation. Neither fix was run on the real fleet, and nothing at full size.
+
+## Full size after those fixes
+
+On `565fdc58`, seed 1, with 16 nodes in each process on eight cores. One real run each; other jobs shared the machine, whose load was 16 to 28 of 32 cores.
+
+| | `burst` | `slow-uplink` |
+| --- | --- | --- |
+| Live median, s (on `c5910364`) | 22 (25) | 4.5 (49) |
+| Violations (on `c5910364`) | None (1 `half_done`) | 7 `lost`, 59 `caught_up_overdue` (62 `lost`) |
+| Posts unsaved at the end | 0 | 0 |
+
+No link stayed half done. All seven `lost` are laptops whose uplink has fallen to 0.5 Mbit/s with 5% loss. They lacked 8,511 to 14,387 saved
+messages when the run ended, 10 s after the last of the 200 posts/s, so it does not show whether they recover. Nine of the ten listed
+`caught_up_overdue` ended within 5 s of that post. Neither violation is traced.
