@@ -5,5 +5,4 @@
 - **Cause:** The command checked only posts and logs.
 - **Fix:** It also waits until a linked member reports the same revocations. An empty set counts as confirmed.
 - **Cost:** A node that knows any revocation needs a link to retire, and the command can exceed `--timeout-s` by 10 s.
-  One member suffices; the node cannot tell whether that one is retiring too.
 - **Test:** `CommandOutcomeIT.retireFailsOnTheOnlyCopyOfARevocation`.

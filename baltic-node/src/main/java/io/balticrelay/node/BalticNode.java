@@ -406,11 +406,17 @@ public final class BalticNode implements AutoCloseable {
 
   /**
    * Has three other members acknowledge everything that this device holds. The device can be erased
-   * once its {@link NodeStatus} has no unconfirmed or uncounted channel and no unsaved post. Until
-   * it is closed, the node pauses all channels and counts as nobody's holder.
+   * once its {@link NodeStatus} has no unconfirmed or uncounted channel and no unsaved post, and
+   * {@link #confirmRevocations} is true. Until it is closed, the node pauses all channels and
+   * counts as nobody's holder.
    */
   public CompletableFuture<Void> startRetirement() {
-    return futures.publishCall(engine.calls.runCall(messaging::startRetirement));
+    return futures.publishCall(
+        engine.calls.runCall(
+            () -> {
+              membership.startRetirement();
+              messaging.startRetirement();
+            }));
   }
 
   /**

@@ -40,17 +40,19 @@ public final class RetireCommand implements Callable<Integer> {
     ApiClient client = ApiClient.forDataDirectory(data.directory);
     client.sendRequest("POST", "/v1/retire");
     while (true) {
+      // This request can wait, so the status is read after it.
+      boolean areRevocationsConfirmed = client.isConfirmed("/v1/revocations");
       JsonNode status = client.getStatus();
       if (!status.path("retiring").asBoolean()) {
         throw new IOException("the node has restarted; run 'baltic retire' again");
       }
       List<Finding> obstacles = StatusChecks.checkRetirement(status);
-      if (obstacles.isEmpty() && !client.isConfirmed("/v1/revocations")) {
+      if (obstacles.isEmpty() && !areRevocationsConfirmed) {
         obstacles =
             List.of(
                 Finding.createWarning(
                     "revocations",
-                    "no linked member has confirmed this device's revocations",
+                    "no linked member that stays has confirmed this device's revocations",
                     "Connect the node, or repeat 'baltic device revoke' through another."));
       }
       if (obstacles.isEmpty()) {

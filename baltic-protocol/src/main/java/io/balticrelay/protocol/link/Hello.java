@@ -10,11 +10,20 @@ import io.balticrelay.protocol.wire.schema.OverlaySchema;
  * The first frame on every connection, repeated when the sender's descriptor changes.
  *
  * @param incarnation drawn at random by each process
+ * @param isRetiring whether the sender is about to be erased
  */
-public record Hello(PeerDescriptor descriptor, long incarnation) implements ControlFrame {
+public record Hello(PeerDescriptor descriptor, long incarnation, boolean isRetiring)
+    implements ControlFrame {
+  public Hello(PeerDescriptor descriptor, long incarnation) {
+    this(descriptor, incarnation, false);
+  }
+
   public static Hello readFrom(WireReader reader) {
     OverlaySchema.Hello fields = reader.readProto(OverlaySchema.Hello.parser());
-    return new Hello(PeerDescriptor.fromProto(fields.getSender()), fields.getIncarnation());
+    return new Hello(
+        PeerDescriptor.fromProto(fields.getSender()),
+        fields.getIncarnation(),
+        fields.getIsRetiring());
   }
 
   @Override
@@ -28,6 +37,7 @@ public record Hello(PeerDescriptor descriptor, long incarnation) implements Cont
         OverlaySchema.Hello.newBuilder()
             .setSender(descriptor.toProto())
             .setIncarnation(incarnation)
+            .setIsRetiring(isRetiring)
             .build());
   }
 }

@@ -18,6 +18,7 @@ public final class LocalMember extends PortContext {
   private final ProcessClock clock;
   private final long incarnation;
   private PeerDescriptor descriptor;
+  private boolean isRetiring;
 
   public LocalMember(Ports ports, DeviceClass deviceClass) {
     super(ports);
@@ -68,8 +69,16 @@ public final class LocalMember extends PortContext {
     return incarnation;
   }
 
+  public boolean isRetiring() {
+    return isRetiring;
+  }
+
+  public void startRetirement() {
+    isRetiring = true;
+  }
+
   Hello createHello() {
-    return new Hello(descriptor, incarnation);
+    return new Hello(descriptor, incarnation, isRetiring);
   }
 
   public ProcessClock getClock() {

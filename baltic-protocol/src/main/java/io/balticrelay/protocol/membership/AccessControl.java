@@ -72,7 +72,9 @@ final class AccessControl {
   boolean recordConfirmation(Iterable<ActiveLink> links) {
     SetSummary summary = revocations.getSummary();
     for (ActiveLink link : links) {
-      if (link.getDescriptor().revocations().equals(summary)) {
+      Hello hello = link.session.getHello();
+      if (link.getDescriptor().revocations().equals(summary)
+          && (!self.isRetiring() || (hello != null && !hello.isRetiring()))) {
         confirmedCount = summary.count();
         return true;
       }

@@ -81,6 +81,12 @@ public interface Membership {
    */
   boolean hasPeerWithEqualRevocations();
 
+  /**
+   * Tells the neighbors that this device retires. Two such devices confirm no revocations to each
+   * other.
+   */
+  void startRetirement();
+
   /** Returns whether {@code member}, which may be this device, is known to be revoked. */
   boolean isRevoked(MemberId member);
 

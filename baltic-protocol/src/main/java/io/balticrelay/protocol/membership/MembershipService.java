@@ -461,6 +461,12 @@ public final class MembershipService implements Membership, Overlay {
   }
 
   @Override
+  public void startRetirement() {
+    self.startRetirement();
+    sessions.publishDescriptor(getDescriptor());
+  }
+
+  @Override
   public boolean hasPeerWithEqualRevocations() {
     return access.getRevocationSummary().count() == 0
         || access.isOwnRevocationConfirmed()

@@ -72,6 +72,20 @@ class SpreadConfirmationTest {
   }
 
   @Test
+  void retiringDevicesConfirmNoRevocationToEachOther() {
+    world.awaitResult(node.applyRevocation(world.authority.revokeDevice(world.devices.get(3).id)));
+    world.awaitResult(node.startRetirement());
+    world.awaitResult(world.devices.get(1).getNode().startRetirement());
+    world.runFor(5_000);
+    assertThat(world.awaitResult(node.confirmRevocations())).isTrue();
+
+    world.awaitResult(world.devices.get(2).getNode().startRetirement());
+    world.runFor(5_000);
+
+    assertThat(world.awaitResult(node.confirmRevocations())).isFalse();
+  }
+
+  @Test
   void ownRevocationIsConfirmedAfterAnotherHasSpread() {
     world.awaitResult(node.applyRevocation(world.authority.revokeDevice(world.devices.get(3).id)));
     assertThat(world.awaitResult(node.confirmRevocations())).isTrue();
