@@ -211,6 +211,9 @@ final class ChannelIndex {
                 other -> other.isPrunedGapPending() && other.getParent() == branch.getIndex())) {
       return false; // A result of passesUndeliveredFloor.
     }
+    if (extent.getCount() > 0 && extent.getFirstSequence() > branch.getFirstHeldSequence()) {
+      return false; // The message follows a held one, and merges a pruned branch.
+    }
     // A gap before a message of a later branch also covers the gaps within other feeds.
     boolean isFirstBranch =
         branch.getIndex() == 0

@@ -4,7 +4,10 @@ import static io.balticrelay.store.TestMessage.BOB;
 import static io.balticrelay.store.TestMessage.CAROL;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.balticrelay.protocol.message.Dependency;
 import io.balticrelay.protocol.message.FeedFloor;
+import io.balticrelay.protocol.message.MessageHeader;
+import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.port.ChannelLog;
 import io.balticrelay.protocol.port.ChannelLog.AppendResult;
 import java.io.IOException;
@@ -56,6 +59,25 @@ class PrunedPrefixTest extends SmallStoreFixture {
     store.appendSingly(List.of(feed.get(0), TestMessage.createAt(CAROL, feed.get(0), 100, 2)));
 
     assertThat(readPostIds(10)).isEqualTo(hasTombstones ? List.of(100L) : List.of());
+  }
+
+  @Test
+  void showsGapOfMergedBranchToReaderFromStart() {
+    List<TestMessage> main = TestMessage.createTimedFeed(CAROL, 3);
+    TestMessage side = TestMessage.createAt(CAROL, main.get(0), 100, 2);
+    Dependency dependency = new Dependency(TestStore.CHANNEL, 2, side.post().getTag());
+    Post merge =
+        TestMessage.create(CAROL, main.get(2), 4, 20)
+            .post()
+            .withHeader(new MessageHeader(4, 4, List.of(dependency)));
+    store.appendSingly(main);
+    store.getLog().addFloor(side.toFloor().withReason(FeedFloor.Reason.PRUNED), false, true);
+
+    store.appendSingly(List.of(TestMessage.create(CAROL, main.get(2), merge)));
+
+    assertThat(store.syncStore()).isNull();
+    assertThat(listGaps()).containsExactly(4L);
+    assertThat(store.getReader().isLeadingGap(4)).isFalse();
   }
 
   @Test

@@ -142,6 +142,11 @@ final class ChannelSession
   }
 
   @Override
+  public void onUnfollowed() {
+    floors.onUnfollowed();
+  }
+
+  @Override
   public boolean isExpired(FeedPosition position) {
     return floors.isExpired(position);
   }

@@ -58,6 +58,8 @@ public final class ChannelReplication {
     /** Returns whether the log lacks messages of {@code author} that retention has not ended. */
     boolean isHistoryExcluded(MemberId author);
 
+    void onUnfollowed();
+
     /** Returns whether retention has ended the message at {@code position} on this device. */
     boolean isExpired(FeedPosition position);
 
@@ -108,6 +110,9 @@ public final class ChannelReplication {
 
   void setRole(Channel.Role role) {
     boolean wasArchive = channel.getRole() == Channel.Role.ARCHIVE;
+    if (channel.getRole() == Channel.Role.FOLLOWER && role != Channel.Role.FOLLOWER) {
+      host.onUnfollowed();
+    }
     channel.setRole(role);
     if (wasArchive && role != Channel.Role.ARCHIVE) {
       // An archive fetches nothing, and may have discarded what its peers offered.

@@ -185,6 +185,11 @@ public final class FloorNegotiator implements OfferFilter {
     return isExtended;
   }
 
+  /** Reports an unfollow, after which no earlier {@code since} counts as raised. */
+  public void onUnfollowed() {
+    provisionalFloors.resetSinceOption();
+  }
+
   /** Discards the votes so far, after a change of what they depend on. */
   private void restartPolls() {
     provisionalFloors.invalidateSnapshot();
@@ -646,6 +651,7 @@ public final class FloorNegotiator implements OfferFilter {
         // A peer whose head equals a new floor offers nothing, and may hold the messages below it.
         consultations.forEach(
             (peer, consultation) -> consultation.isStale |= !finished.hasAnswered(peer));
+        repeatSideBranchQueries(finished);
       }
       context.requestSync();
     }
@@ -671,6 +677,25 @@ public final class FloorNegotiator implements OfferFilter {
       startPoll();
     }
     host.onOffersReleased();
+  }
+
+  /**
+   * Withholds each head of {@code finished} whose offer a new floor of another branch has voided.
+   * The post that merges the branches then waits for it.
+   */
+  private void repeatSideBranchQueries(FloorPoll finished) {
+    for (int index = 0; index < finished.getRequest().positions().size(); index++) {
+      FeedPosition head = finished.getRequest().positions().get(index);
+      if (log.isBelowFloor(head)
+          && !log.contains(head)
+          && !channel.isFloor(head)
+          && getStartSequence(head) == 0
+          && findCoveringFloor(finished, index) == null) {
+        finished.getVotes(index).stream()
+            .filter(FloorPoll.Vote::isHeld)
+            .forEach(vote -> addQuery(vote.peer(), head));
+      }
+    }
   }
 
   /** Polls about the oldest query, and about those that one of the same peers has announced. */

@@ -123,6 +123,16 @@ final class ProvisionalFloors {
     isSinceInitialized = true;
   }
 
+  /** Makes the next value of the option the first one. */
+  void resetSinceOption() {
+    if (wasSinceRaised) {
+      context.tryStoreOperation(() -> state.removeValue(RAISED_SINCE_KEY));
+      context.requestSync();
+    }
+    wasSinceRaised = false;
+    isSinceInitialized = false;
+  }
+
   boolean wasSinceRaised() {
     return wasSinceRaised;
   }

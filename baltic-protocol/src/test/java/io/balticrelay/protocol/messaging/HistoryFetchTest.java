@@ -212,6 +212,36 @@ class HistoryFetchTest extends RetentionFleet {
     assertThat(phone.getLog().getPostIds()).isSorted();
   }
 
+  @Test
+  void fetchesShorterBranchBeforePostThatContinuesPrunedOne() {
+    setRetention(1, 7);
+    postMessages(3);
+    author.restartWithEmptyDisk();
+    author.service.followChannel(CHANNEL);
+    fleet.linkDevices(author, fleet.addDevice(DeviceClass.PHONE));
+    List<Long> expectedIds = postMessages(1);
+    List<VerifiedRange> shortRanges = author.getLog().getRanges();
+    author.disconnect();
+    fleet.linkToAll(author, laptops);
+    fleet.advanceTime(20_000);
+    skipDays(1);
+    skipDays(8);
+    expectedIds.addAll(postMessages(1));
+    FakeDevice holder = fleet.addFollower(DeviceClass.LAPTOP);
+    author.getLog().getFloors(author.id).stream()
+        .filter(floor -> floor.sequence() == 3)
+        .forEach(floor -> holder.getLog().addFloor(floor, false));
+    FakeFleet.storeRanges(List.of(holder), shortRanges);
+    fleet.linkDevices(holder, author);
+    fleet.advanceTime(20_000);
+    FakeDevice phone = fleet.addFollower(DeviceClass.PHONE);
+
+    fleet.linkDevices(phone, holder);
+    fleet.advanceTime(60_000);
+
+    assertThat(phone.getLog().getPostIds()).isEqualTo(expectedIds);
+  }
+
   /** Returns a follower that has requested from {@code holder} what its other peers have pruned. */
   @Test
   @ExpectedFailure("a holder that refutes a floor after its timeout supplies history out of order")

@@ -133,6 +133,25 @@ class RaisedSinceTest extends RetentionFleet {
     assertThat(phone.getLog().getPostIds()).isEqualTo(expectedIds);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void skipsNoBacklogBySinceOfSecondFollow(boolean isRestarted) {
+    phone.service.setSince(CHANNEL, 1);
+    phone.service.unfollowChannel(CHANNEL);
+    if (isRestarted) {
+      fleet.advanceTime(1_000);
+      phone.restartProcess();
+    }
+
+    phone.service.followChannel(CHANNEL);
+    phone.service.setSince(CHANNEL, sinceMillis);
+    fleet.linkToAll(phone, laptops);
+    fleet.advanceTime(10_000);
+
+    expectedIds.addAll(1, oldIds);
+    assertThat(phone.getLog().getPostIds()).isEqualTo(expectedIds);
+  }
+
   @Test
   void skipsOlderBacklogWhoseDownloadHasBegun() {
     laptops.forEach(laptop -> laptop.getLog().isReadFailing = true);
