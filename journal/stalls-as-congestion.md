@@ -67,3 +67,6 @@ On `565fdc58`, seed 1, with 16 nodes in each process on eight cores. One real ru
 No link stayed half done. All seven `lost` are laptops whose uplink has fallen to 0.5 Mbit/s with 5% loss. They lacked 8,511 to 14,387 saved
 messages when the run ended, 10 s after the last of the 200 posts/s, so it does not show whether they recover. Nine of the ten listed
 `caught_up_overdue` ended within 5 s of that post. Neither violation is traced.
+
+One more real run had 29 devices on three cores, and 90 s after the overload instead of 10 s. It ended with 4 `lost`, 18 `caught_up_overdue` and 11,279
+undelivered messages; the first of those laptops still lacked 1,521. So a slow, lossy laptop can need more than 90 s to drain a backlog from the shortage.
