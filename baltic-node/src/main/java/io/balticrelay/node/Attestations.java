@@ -66,12 +66,8 @@ final class Attestations {
   }
 
   static SortedMap<MemberId, Long> parseBody(Statement statement) {
-    return parseBody(statement.body());
-  }
-
-  static SortedMap<MemberId, Long> parseBody(ByteString bytes) {
     SortedMap<MemberId, Long> versions = new TreeMap<>();
-    ByteBuffer body = bytes.asReadOnlyByteBuffer();
+    ByteBuffer body = statement.body().asReadOnlyByteBuffer();
     while (body.remaining() >= ENTRY_BYTES) {
       versions.put(new MemberId(body.getLong()), body.getLong());
     }

@@ -20,6 +20,9 @@ public final class AuthorityAttestations {
   /** The key is the revoked device's id. The body is that of {@link Attestations#KIND}. */
   private static final String KIND = StatementSet.PRIVATE_KIND_PREFIX + "authority attestation 1";
 
+  /** Exceeds each wall time in milliseconds, and fits a statement's varint. */
+  private static final long MAX_VERSION = 1L << 48;
+
   private record Request(ChannelId channel, ByteString body) {}
 
   /** The parsed result of {@link #signAttestation}. */
@@ -55,8 +58,9 @@ public final class AuthorityAttestations {
                     ChannelId.readFrom(reader),
                     ByteString.copyFrom(reader.readBuffer(Statement.MAX_BODY_BYTES))));
     long key = administrator.value();
-    // After a failed revocation, the attestation with the later additions replaces the first.
-    long version = Attestations.parseBody(parsed.body).values().stream().reduce(0L, Math::max);
+    // The earliest attestation wins, since a copy of the authority may sign one after the
+    // revocation.
+    long version = MAX_VERSION - System.currentTimeMillis();
     byte[] subject = Statement.encodeSubject(parsed.channel, KIND, key, version, parsed.body);
     ByteString signature =
         ByteString.copyFrom(authority.signStatement(Statement.SIGNATURE_KIND, subject));

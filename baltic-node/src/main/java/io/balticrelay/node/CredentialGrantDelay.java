@@ -42,4 +42,10 @@ final class CredentialGrantDelay {
     }
     return delayedGrants;
   }
+
+  /** Ends the delays that have started. Returns false if there is no grant. */
+  boolean endDelays() {
+    deadlinesMillis.replaceAll((grant, deadlineMillis) -> Long.MIN_VALUE);
+    return !deadlinesMillis.isEmpty();
+  }
 }

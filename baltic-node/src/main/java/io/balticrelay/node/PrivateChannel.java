@@ -476,6 +476,11 @@ final class PrivateChannel {
   /** Declares a key that excludes everybody who is known to have left, unless there is one. */
   private void rotateKeyIfNeeded() {
     publishChanges();
+    if (keyRing.findCurrentEpoch() == null && grantDelay.endDelays()) {
+      // Members that have not followed have a grant of the delayed key, but get none of a new one.
+      invalidateState();
+      publishChanges();
+    }
     while (keyRing.findCurrentEpoch() == null) {
       publisher.publishEpoch(keyRing);
       publishChanges();

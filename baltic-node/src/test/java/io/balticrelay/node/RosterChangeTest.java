@@ -10,6 +10,7 @@ import io.balticrelay.node.identity.Authority;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.reconciliation.Statement;
+import io.balticrelay.testing.ExpectedFailure;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -234,6 +235,40 @@ final class RosterChangeTest extends OfflineChannelFixture {
 
     assertThat(getMembers(member).members()).containsExactly(getId(member));
     assertThat(awaitResult(node.createAttestationRequests(getId(creator)))).isEmpty();
+  }
+
+  @Test
+  void laterAuthorityAttestationDoesNotReplaceTheFirst() throws IOException {
+    NodeEngine member = startMember("member");
+    copyAllStatements(creator, member);
+    BalticNode node = new BalticNode(member);
+    awaitResult(node.applyAttestation(signAttestation(node, Authority.fromSeed(1))));
+    revokeCreator(member);
+    long revocationMillis = System.currentTimeMillis();
+    waitUntil(() -> System.currentTimeMillis() > revocationMillis);
+    setMember(OTHER_ID, true);
+
+    awaitResult(
+        node.applyAttestation(signAttestation(new BalticNode(creator), Authority.fromSeed(1))));
+    copyAllStatements(creator, member);
+
+    assertThat(getMembers(member).members()).containsExactly(getId(member));
+  }
+
+  @Test
+  @ExpectedFailure("an authority without a record of its first revocation attests a late addition")
+  void attestationAfterAnUnrecordedRevocationAddsNobody() throws IOException {
+    NodeEngine member = startMember("member");
+    copyAllStatements(creator, member);
+    revokeCreator(member);
+    setMember(OTHER_ID, true);
+
+    awaitResult(
+        new BalticNode(member)
+            .applyAttestation(signAttestation(new BalticNode(creator), Authority.fromSeed(1))));
+    copyAllStatements(creator, member);
+
+    assertThat(getMembers(member).members()).containsExactly(getId(member));
   }
 
   @Test

@@ -223,9 +223,7 @@ public final class DeviceCommand {
       }
       return;
     }
-    if (!authority.isRevoked(member)) {
-      attestAdditions(client, authority, member);
-    }
+    attestAdditions(client, authority, member);
     client.postText("/v1/revocations", revocation);
     markRevoked(authority, member);
     submission.requireConfirmation(client, "/v1/revocations", "revocation");
@@ -237,13 +235,17 @@ public final class DeviceCommand {
    */
   private static void attestAdditions(ApiClient client, Authority authority, MemberId member) {
     try {
-      for (JsonNode request :
-          client.sendRequest("GET", "/v1/attestation-requests/" + member).path("requests")) {
+      JsonNode requests =
+          client.sendRequest("GET", "/v1/attestation-requests/" + member).path("requests");
+      if (requests.isEmpty() || !authority.reserveAttestation(member)) {
+        return;
+      }
+      for (JsonNode request : requests) {
         client.postText(
             "/v1/attestations",
             AuthorityAttestations.signAttestation(authority, member, request.asText()));
       }
-    } catch (IOException | IllegalArgumentException e) {
+    } catch (IOException | RuntimeException e) {
       System.err.println(
           "cannot attest the rosters of the private channels that member "
               + member

@@ -125,6 +125,14 @@ public final class Authority {
     return versions == null ? minVersion : versions.reserveVersion(channel, minVersion);
   }
 
+  /**
+   * Records that the additions by {@code member} are about to be attested, or throws if the write
+   * fails. Returns false if the roster has an earlier attestation or revocation of that device.
+   */
+  public boolean reserveAttestation(MemberId member) {
+    return roster == null || (!roster.isRevoked(member) && roster.markAttested(member));
+  }
+
   /** Returns the device whose key depends only on this authority and on {@code deviceIndex}. */
   public DeviceIdentity deriveDevice(int deviceIndex, DeviceClass deviceClass) {
     return certifyKey(deriveKey(privateKey, deviceIndex), deviceClass, null);

@@ -22,6 +22,7 @@ import org.slf4j.LoggerFactory;
 final class DeviceRoster {
   private static final String KEY_SUFFIX = ".key";
   private static final String REVOKED_SUFFIX = ".revoked";
+  private static final String ATTESTED_SUFFIX = ".attested";
 
   private final Path directory;
 
@@ -69,6 +70,15 @@ final class DeviceRoster {
 
   void markRevoked(MemberId id) {
     writeFile(id + REVOKED_SUFFIX, "");
+  }
+
+  /** Writes the file {@code ID.attested}. Returns false if it exists. */
+  boolean markAttested(MemberId id) {
+    if (Files.exists(directory.resolve(id + ATTESTED_SUFFIX))) {
+      return false;
+    }
+    writeFile(id + ATTESTED_SUFFIX, "");
+    return true;
   }
 
   boolean hasDevice(MemberId id) {

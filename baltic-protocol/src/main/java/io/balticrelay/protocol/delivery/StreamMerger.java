@@ -261,6 +261,9 @@ public final class StreamMerger {
     List<StreamEntry> gaps = new ArrayList<>();
     flushGaps(gaps);
     unreplayedCounts.clear();
+    // The scan of an unfollowed channel checks no keys, so each held message must be read again.
+    runsByAuthor.values().forEach(runs -> runs.forEach(run -> run.buffer.clear()));
+    bufferWeight = 0;
     return gaps;
   }
 

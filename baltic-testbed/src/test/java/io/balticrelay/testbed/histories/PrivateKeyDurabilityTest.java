@@ -155,6 +155,25 @@ class PrivateKeyDurabilityTest {
   }
 
   @Test
+  void postDuringTheGrantDelayUsesTheGrantedKey() {
+    Device author = world.devices.get(0);
+    Device reader = world.devices.get(1);
+    followChannel(newcomer);
+    saveText(creator, "first");
+    addMember(author);
+    addMember(reader);
+    creator.closeProcess();
+    world.awaitResult(author.getNode().followChannel(channel));
+    world.runFor(SHORT_CONNECTION_MILLIS);
+
+    saveText(author, "second");
+    author.closeProcess();
+    followChannel(reader);
+
+    assertThat(readTexts(reader)).containsExactlyInAnyOrder("first", "second");
+  }
+
+  @Test
   void removalWithdrawsTheGrantForACredential() {
     Device contact = world.devices.get(0);
     saveText(creator, "first");
@@ -592,6 +611,26 @@ class PrivateKeyDurabilityTest {
     storeUnreadablePostBeforeAReadableOne();
 
     assertThat(readTexts(member)).containsExactlyInAnyOrder("creator-1", "newcomer-1");
+  }
+
+  @Test
+  void replayOfAnUnfollowedChannelKeepsUnreadablePostsSuspended() throws IOException {
+    storeUnreadablePostBeforeAReadableOne();
+    readDeviceStream(member, Cursor.START);
+    world.awaitResult(member.getNode().unfollowChannel(channel));
+    member.killProcess();
+    member.bringOnline();
+    readDeviceStream(member, Cursor.START);
+    followChannel(member);
+    readDeviceStream(member, readDeviceStream(member, Cursor.START).get(1).cursor());
+
+    world.awaitResult(creator.getNode().postMessage("open", new byte[1]).saved());
+    world.runFor(SETTLE_MILLIS);
+
+    Cursor cursor = readDeviceStream(member, Cursor.START).get(1).cursor();
+    assertThat(readDeviceStream(member, cursor))
+        .extracting(Message::channel)
+        .containsExactly("open");
   }
 
   /** Lets {@code member} fetch two feeds, each with a post from before and after its removal. */
