@@ -37,6 +37,7 @@ public final class Session {
   private Role role;
   private @Nullable PeerDescriptor descriptor;
   private @Nullable Hello hello;
+  private boolean isRetirementAcknowledged;
   private long idleDeadlineMillis;
   private long confirmationDeadlineMillis = Long.MAX_VALUE;
   private boolean isPeerCongested;
@@ -113,7 +114,13 @@ public final class Session {
 
   void setHello(Hello hello) {
     this.hello = hello;
+    isRetirementAcknowledged = self.isRetiring() && !hello.isRetiring();
     this.descriptor = hello.descriptor();
+  }
+
+  /** Returns whether the peer has reported, since this device began to retire, that it stays. */
+  public boolean isRetirementAcknowledged() {
+    return isRetirementAcknowledged;
   }
 
   public FailureDetector getFailureDetector() {

@@ -85,6 +85,10 @@ public final class SessionTable {
       return false;
     }
     PeerDescriptor previous = session.getDescriptor();
+    Hello previousHello = session.getHello();
+    if (hello.isRetiring() && previousHello != null && !previousHello.isRetiring()) {
+      session.sendFrame(self.createHello()); // For Session.isRetirementAcknowledged.
+    }
     session.setHello(hello);
     notifyListeners(listener -> listener.onDescriptorReceived(session, previous));
     return true;

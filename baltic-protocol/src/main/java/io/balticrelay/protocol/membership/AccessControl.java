@@ -72,9 +72,8 @@ final class AccessControl {
   boolean recordConfirmation(Iterable<ActiveLink> links) {
     SetSummary summary = revocations.getSummary();
     for (ActiveLink link : links) {
-      Hello hello = link.session.getHello();
       if (link.getDescriptor().revocations().equals(summary)
-          && (!self.isRetiring() || (hello != null && !hello.isRetiring()))) {
+          && (!self.isRetiring() || link.session.isRetirementAcknowledged())) {
         confirmedCount = summary.count();
         return true;
       }

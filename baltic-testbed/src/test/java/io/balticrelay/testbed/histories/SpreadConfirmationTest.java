@@ -85,6 +85,18 @@ class SpreadConfirmationTest {
     assertThat(world.awaitResult(node.confirmRevocations())).isFalse();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void retiringDeviceNeedsAWorkingLink(boolean isWorking) {
+    world.awaitResult(node.applyRevocation(world.authority.revokeDevice(world.devices.get(3).id)));
+    world.runFor(5_000);
+    setUplink(isWorking);
+
+    world.awaitResult(node.startRetirement());
+
+    assertThat(world.awaitResult(node.confirmRevocations())).isEqualTo(isWorking);
+  }
+
   @Test
   void ownRevocationIsConfirmedAfterAnotherHasSpread() {
     world.awaitResult(node.applyRevocation(world.authority.revokeDevice(world.devices.get(3).id)));
