@@ -533,6 +533,26 @@ final class PrivateChannel {
     return epochIds;
   }
 
+  /** Implements {@link PrivacyPolicy#areKeysShared}. A former member grants only its own keys. */
+  boolean areKeysShared(Set<MemberId> holders) {
+    if (!tryTask(this::publishChanges) || !tryTask(this::refreshKeyRing)) {
+      return false;
+    }
+    ChannelRoster roster = keyRing.getRoster();
+    boolean areAllGranted = true;
+    for (MemberId member : roster.getMembers()) {
+      List<KeyEpoch> ungranted = keyRing.findUngrantedHeads(member);
+      ungranted.removeIf(head -> !roster.isMember(self) && !head.creator().equals(self));
+      if (ungranted.isEmpty()
+          && holders.contains(member)
+          && roster.getPublicKeys().containsKey(member)) {
+        return true;
+      }
+      areAllGranted &= ungranted.isEmpty();
+    }
+    return areAllGranted;
+  }
+
   /** Implements {@link PrivacyPolicy#hasKeyRecipient}. */
   boolean hasKeyRecipient() {
     refreshKeyRing();

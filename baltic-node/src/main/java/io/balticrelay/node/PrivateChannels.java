@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
@@ -329,6 +330,16 @@ final class PrivateChannels implements PrivacyPolicy, AutoCloseable {
     return isPrivate(channel)
         ? openChannel(channel, statements).findRequiredStatements()
         : List.of();
+  }
+
+  @Override
+  public boolean areKeysShared(ChannelId channel, StatementSet statements, Set<MemberId> holders) {
+    try {
+      return !isPrivate(channel) || openChannel(channel, statements).areKeysShared(holders);
+    } catch (StoreException e) {
+      engine.storeMonitor.recordFailure(e);
+      return false;
+    }
   }
 
   @Override

@@ -114,7 +114,8 @@ final class StatusChecks {
             ? Finding.createWarning(
                 "copies",
                 "fewer than three other members have acknowledged " + channelCount + " channels",
-                "Keep three members online that are not retiring and have space. A damaged log must be repaired first.")
+                "Keep three members online that are not retiring and have space. A damaged log must be repaired first."
+                    + " A private channel also needs an online follower with its keys, unless all members have followed it; see 'baltic channel list'.")
             : Finding.createWarning(
                 "copies",
                 "no linked member has confirmed a copy of " + channelCount + " channels",

@@ -6,6 +6,7 @@ import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.reconciliation.StatementSet;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** What the protocol must know of the private channels that this device posts in or holds. */
@@ -60,6 +61,14 @@ public interface PrivacyPolicy {
    */
   default @Nullable List<Long> findRequiredStatements(ChannelId channel, StatementSet statements) {
     return List.of();
+  }
+
+  /**
+   * Returns whether each member of {@code channel} can get this device's keys without it: from a
+   * grant, or from one of {@code holders}.
+   */
+  default boolean areKeysShared(ChannelId channel, StatementSet statements, Set<MemberId> holders) {
+    return true;
   }
 
   /** Returns false while {@code channel} has other members, and none of them can get a key. */

@@ -61,6 +61,22 @@ final class CopyTracker {
     this.context = channel.getContext();
     this.statements = statements;
     this.placement = placement;
+    statements.addListener(this::onStatementAdded);
+  }
+
+  /** The earlier acknowledgements do not cover {@code statement}. */
+  private void onStatementAdded(Statement statement) {
+    if (context.isRetiring()
+        && (statement.isPrivate() || RetentionPolicy.fromStatement(statement) != null)) {
+      holders.clear();
+      unacknowledgedHeads.clear();
+      progressByPeer.clear();
+      startMillis = context.getTimeMillis();
+    }
+  }
+
+  private boolean areKeysShared(Set<MemberId> members) {
+    return context.getPrivacyPolicy().areKeysShared(channel.getId(), statements, members);
   }
 
   /** Returns the modifiable set, to which a reopened archive adds its earlier holders. */
@@ -80,9 +96,10 @@ final class CopyTracker {
     } else if (channel.getLog().getMessageCount() == 0 && listRequiredStatements().isEmpty()) {
       return true;
     } else if (context.isRetiring()) {
-      return !wasDamaged && hasEnoughHolders();
+      // The check of the keys may sign a grant, which clears the holders.
+      return !wasDamaged && areKeysShared(holders) && hasEnoughHolders();
     }
-    return channel.countPeers(this::hasCopy) > 0;
+    return channel.countPeers(peer -> areKeysShared(Set.of(peer.getId())) && hasCopy(peer)) > 0;
   }
 
   /** Returns whether a laptop has fetched all of this archive. */
@@ -154,7 +171,10 @@ final class CopyTracker {
     }
     wasDamaged = isDamaged();
     if (hasEnoughHolders()) {
-      return;
+      if (areKeysShared(holders)) {
+        return;
+      }
+      context.getOverlay().requestLink(channel.getId());
     }
     channel.getPeers().forEach(this::requestAcknowledgement);
     channel.getPeers().forEach(this::recordProgress);
@@ -197,7 +217,7 @@ final class CopyTracker {
       if (peer.isHolder() && hasSameStatements(peer) && hasFloors(peer)) {
         holders.add(peer.getId());
         return;
-      } else if (hasFloorEnds()) {
+      } else if (hasFloorEnds() && !hasSameVector(peer)) {
         return;
       }
     }

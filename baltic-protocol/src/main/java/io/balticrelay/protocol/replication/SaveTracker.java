@@ -377,7 +377,7 @@ final class SaveTracker {
     }
     batches.remove(end);
     watermark.recordSaved(end, holders);
-    if (!isInOutbox) {
+    if (!isInOutbox || channel.getLog().getHeads(context.getSelf()).size() > 1) {
       // Nothing else tells the next process that these messages are saved.
       watermark.flush();
     }

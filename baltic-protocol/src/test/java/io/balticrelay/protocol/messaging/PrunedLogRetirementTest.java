@@ -3,12 +3,31 @@ package io.balticrelay.protocol.messaging;
 import static io.balticrelay.protocol.messaging.FakeFleet.CHANNEL;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.balticrelay.protocol.channel.FetchPriority;
 import io.balticrelay.protocol.identity.DeviceClass;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class PrunedLogRetirementTest extends RetentionFleet {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void pausedPeersWithSameFloorsCountUnlessTheyRetire(boolean arePeersRetiring) {
+    setRetention(1, 1);
+    postMessages(3);
+    skipDays(2);
+    laptops.forEach(laptop -> laptop.service.setPriority(CHANNEL, FetchPriority.PAUSED));
+    if (arePeersRetiring) {
+      laptops.forEach(laptop -> laptop.service.startRetirement());
+    }
+    fleet.advanceTime(10_000);
+
+    author.service.startRetirement();
+    fleet.advanceTime(30_000);
+
+    assertThat(author.service.listUnconfirmedLogs()).hasSize(arePeersRetiring ? 1 : 0);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 30})
   void retiringDeviceCopiesFloorsOfLogWithoutMessages(int laterDayCount) {

@@ -229,6 +229,24 @@ class SaveCoverageTest {
   }
 
   @Test
+  void savedPostOfForkedFeedIsNotCountedAfterKill() {
+    List<VerifiedRange> prefix = fleet.extendFeed(author.authenticator, null, 10, 10);
+    FakeFleet.storeRanges(List.of(author), prefix);
+    FakeFleet.storeRanges(
+        List.of(author), fleet.extendFeed(author.authenticator, prefix.get(0), 2, 10));
+    savePosts(fleet.addMesh(3), 1);
+    fleet.advanceTime(5_100);
+    long postId = author.postMessage();
+    fleet.advanceTime(200);
+    assertThat(author.getHolders(postId)).hasSize(3);
+
+    author.restartProcess();
+    author.service.followChannel(CHANNEL);
+
+    assertThat(author.service.getUnsavedCounts()).isEmpty();
+  }
+
+  @Test
   void savesEachBranchOfForkedFeed() {
     List<VerifiedRange> prefix = fleet.extendFeed(author.authenticator, null, 10, 10);
     List<VerifiedRange> branch = fleet.extendFeed(author.authenticator, prefix.get(0), 2, 10);
