@@ -11,3 +11,9 @@
   restores the values of `state`, which include revocations. The refusal to start loses nothing, and is the documented behavior.
 - **What a fix needs.** A mode that serves logs, but signs no post and no release until the file is readable or the operator abandons it.
   Without `state`, that mode could still serve a revoked device.
+- **Why the patch cannot be finished.** `bad_outbox_sector_stops_node` and `unreadable_outbox_shows_zero_unsaved` both lose the first sector of
+  `outbox`. It has only saved posts in one, and unsigned drafts in the other, and no other file reliably tells which. The first requires a new post
+  to be published; in the second, that would overtake the drafts. Only a second synced copy of both files satisfies both. That changes the format,
+  hot backups and the erasure of pruned payloads, and was not built.
+- **Why no mode that only serves.** Pruning, the watermark, releases and the unsaved counts each take an empty outbox as proof that all own posts
+  are saved or lost. A missed guard in one of them would lose data, which the refusal does not. docs/operations.md has the manual remedy.

@@ -92,6 +92,11 @@ final class DiskOutbox implements Outbox, CompactingLog.State, Closeable {
   }
 
   @Override
+  public boolean hasSavedPosts() {
+    return !holderTable.isEmpty();
+  }
+
+  @Override
   public List<ChannelId> getPendingChannels() {
     return new ArrayList<>(pendingPosts.keySet());
   }

@@ -16,6 +16,11 @@ public interface Outbox {
   /** Returns the channels that have pending posts, in a deterministic order. */
   List<ChannelId> getPendingChannels();
 
+  /** Returns whether the holders of any saved post are known to be recorded. */
+  default boolean hasSavedPosts() {
+    return false;
+  }
+
   /** Returns the posts of {@code channel} that are not yet saved, oldest first. */
   List<Post> getPendingPosts(ChannelId channel);
 

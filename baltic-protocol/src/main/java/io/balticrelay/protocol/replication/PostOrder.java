@@ -6,6 +6,7 @@ import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.message.Dependency;
 import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.protocol.port.ChannelLog;
+import io.balticrelay.protocol.retention.StoreUpgrade;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 import java.util.ArrayList;
@@ -59,6 +60,13 @@ final class PostOrder {
             writer -> unrecordedChannels.forEach(id -> id.writeTo(writer)));
     storedUnrecordedChannels.readEntries(
         reader -> unrecordedChannels.add(ChannelId.readFrom(reader)));
+    if (context.getStore().getOutbox().hasSavedPosts()
+        && Set.of(StoreUpgrade.STATE_KEY).containsAll(context.getStore().getState().listKeys(""))
+        && unrecordedChannels.addAll(context.getStore().listLogs())) {
+      // The state is lost, so any log may have own posts.
+      storedUnrecordedChannels.markDirty();
+      storedUnrecordedChannels.writeWithoutSync();
+    }
   }
 
   List<ChannelId> getUnrecordedChannels() {

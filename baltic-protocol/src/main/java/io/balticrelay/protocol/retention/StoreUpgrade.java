@@ -17,7 +17,8 @@ import java.util.List;
  * @param followedChannels the channels that the device followed before the upgrade
  */
 public record StoreUpgrade(long timeMillis, List<ChannelId> followedChannels) {
-  private static final String STATE_KEY = "floor-gaps-upgrade";
+  /** The only key that a node writes before it starts its protocol. */
+  public static final String STATE_KEY = "floor-gaps-upgrade";
 
   /**
    * Returns the stored value. The first call on a store writes it, and must precede this release's

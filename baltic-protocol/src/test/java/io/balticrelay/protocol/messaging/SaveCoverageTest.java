@@ -232,10 +232,13 @@ class SaveCoverageTest {
   void savedPostOfForkedFeedIsNotCountedAfterKill() {
     List<VerifiedRange> prefix = fleet.extendFeed(author.authenticator, null, 10, 10);
     FakeFleet.storeRanges(List.of(author), prefix);
+    List<FakeDevice> holders = fleet.addMesh(3);
+    savePosts(holders, 5);
     FakeFleet.storeRanges(
         List.of(author), fleet.extendFeed(author.authenticator, prefix.get(0), 2, 10));
-    savePosts(fleet.addMesh(3), 1);
-    fleet.advanceTime(5_100);
+    savePosts(holders, 1);
+    assertThat(author.getLog().getHeads(author.id)).hasSize(2);
+    fleet.advanceTime(5_000);
     long postId = author.postMessage();
     fleet.advanceTime(200);
     assertThat(author.getHolders(postId)).hasSize(3);

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.balticrelay.protocol.channel.FetchPriority;
 import io.balticrelay.protocol.channel.SyncState;
 import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.testing.ExpectedFailure;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
@@ -126,6 +128,36 @@ class LostPostTest {
     ModelPost successor = postMessage(chat);
     world.runFor(30_000);
     author.isUnreadable = path -> false;
+    world.runFor(30_000);
+
+    assertDependency(successor, jobs);
+  }
+
+  @Test
+  void offlinePostAfterLossOfStateFollowsAnUnfollowedChannel() throws IOException {
+    assertDependencyAfterLossOfState(false);
+  }
+
+  @Test
+  @ExpectedFailure("without state, only the unreadable log knows the earlier post")
+  void postAfterLossOfStateFollowsAnUnreadableChannel() throws IOException {
+    assertDependencyAfterLossOfState(true);
+  }
+
+  private void assertDependencyAfterLossOfState(boolean isLogUnreadable) throws IOException {
+    ModelChannel jobs = new ModelChannel("jobs", null);
+    followChannel(jobs);
+    world.awaitResult(author.getNode().awaitSaved(jobs.name, postMessage(jobs).id));
+    author.application.unfollowChannel(jobs);
+    world.runFor(30_000);
+    author.closeProcess();
+    Files.delete(author.directory.resolve("store/state"));
+    String directoryName = "channel-" + ChannelId.fromName(jobs.name);
+    author.isUnreadable = path -> isLogUnreadable && path.getParent().endsWith(directoryName);
+    author.startProcess(true);
+    ModelPost successor = postMessage(chat);
+    author.isUnreadable = path -> false;
+    author.bringOnline();
     world.runFor(30_000);
 
     assertDependency(successor, jobs);
