@@ -132,6 +132,7 @@ were steps already. On 250fb076, 589 of the first 600 passed, with only the firs
 | 1000000001493 | The test hangs at a close: on its only thread, one worker task waits for a log that another is to load. |
 
 On 19cfc1c1, 295 of 300 further seeds passed. On 565fdc58, 1,590 of 1,600 passed (400 from 1000000003000, and 1,200 from 1000000004000).
+On 54894124, 498 of 500 from 1000000008000 passed, and all 300 from 99520000.
 The order fixer, a model, traced each seed below on a commit on which it fails. `…` stands for 100000000. No excuse was widened.
 
 | Seeds | Commit | Violation | Cause | State |
@@ -140,14 +141,15 @@ The order fixer, a model, traced each seed below on a commit on which it fails. 
 | …2141 | 19cfc1c1 | `deleted` | Damage below a raised `since`. | Fixed. Both seeds pass on that commit with only bc4e1fbd and 50d02a59 applied. |
 | …2190 | 19cfc1c1 | `device_order` | A post was signed while an own head was unreadable. | Fixed, likewise. |
 | …4494 | 565fdc58 | `page_duplicate` | A preview had the second copy of a post that was signed twice. | [Fixed](bug-preview-repeats-post.md). |
-| …4577, …5163 | 565fdc58 | `device_order` | After the loss of `state`, a post names no message of a channel whose log cannot be opened. | Passed to the store's fixer. |
+| …4577, …5163 | 565fdc58 | `device_order` | After the loss of `state`, a post names no message of a channel whose log cannot be opened. | Both pass since [5f415821](bug-lost-state-device-order.md). |
 | …2231 | 565fdc58 | `unsaved` | An author loses its store, recovers two unsaved messages, and counts them as saved. Then every copy is lost or revoked. The author stays `behind`, by reading because a header in another channel names them, and signs no post in that channel. | Open until `forget-backlog`; see below. |
 | 99420160, 99420192 | 50112f45 | `unsaved` | The same wait, for a message that was saved and has no holder online. | Promise 2 requires the wait. The model checks that `forget-backlog` ends it, and both pass on 565fdc58. |
 | …2017 | 565fdc58 | `order` | One peer's pruned floor is accepted after the other votes time out on a slow link. The author's clock was years ahead, so a later holder refutes the floor after its successors were delivered. | Open: the limit in [bug-sole-witness-floor-order.md](bug-sole-witness-floor-order.md). |
-| …4020 | 565fdc58 | `exception` | `readAvailable` on the device stream waits for as long as a log cannot be opened. …4021 and …4945 time out in the same call. | Open; it costs time during the fault. |
+| …4020 | 565fdc58 | `exception` | `readAvailable` on the device stream waits for as long as a log cannot be opened. …4021, …4945 and …8405 (on 54894124) time out in the same call. | Open; it costs time during the fault. |
 | …4325, …4496 | 565fdc58 | `forgotten_backlog` | The state is `behind` after a start with a damaged byte, and ends without a new message. | The model's report of a repair; see below. |
 | …4443 | 565fdc58 | `held_back` | A post waits for its offline author's private post of 5 ms earlier. The model counts a predecessor only once its storing is confirmed. | The node is right. |
 | …4250, …7276 | 565fdc58, and a later build | `plaintext` | A device prunes, the period is extended, and it requests the pruned range again. That copy is on its disk without an offset, within the new period. | Open, although the policy in force still keeps that content. |
+| …8149 | 5f415821 | `held_back` | An author loses its store, retries a saved post, posts in another channel, and leaves 5 s later. One follower with `since` holds the later post in its device stream; two others deliver it. | Open. The cause is not established; a dependency on the dropped retry is suspected. |
 | …1057, …1078, …1123 | 6207c05c | `plaintext` | Each device had a damaged or long unreadable segment after the post. | They pass on 565fdc58, where the model excuses repaired copies. |
 
 …1009 repeats a post in pages on 6207c05c, and …1090 passes there. Both pass on 565fdc58, and were not traced further.
