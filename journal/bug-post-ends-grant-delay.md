@@ -1,8 +1,10 @@
-# A post ends the grant delay
+# A post ended the grant delay
 
-The bug is open. The private channels' tester, a model, found it with `access/post_ends_grant_delay`, which is expected to fail. It is what remains of
-[`unchecked_addition_grants_follower`](bug-unchecked-addition-grants-follower.md): a device that posts before its addition is undone reads the history.
-
-- **Cause:** a member [ends the delay](bug-post-during-grant-delay.md) before it declares an epoch.
-- **Attempt:** without that, its saved post was unreadable for another member, which is worse.
-- **Not tried:** keeping the draft until the delay ends. That wait needs a bound against a faulty member's repeated grants, and digests need the same.
+- **Found by:** The private channels' tester, a model (`access/post_ends_grant_delay`), as a remainder of
+  [`unchecked_addition_grants_follower`](bug-unchecked-addition-grants-follower.md).
+- **How it showed:** A device that posted before its addition was undone read the history.
+- **Cause:** A member [ended the delay](bug-post-during-grant-delay.md), so that it needed no epoch of its own.
+- **Fix:** The post stays a draft until the delay ends. Drafts wait for at most 10 s of any 20, so a faulty member's repeated grants stop no author.
+- **Cost:** If no other member is online, a post just after the first follow is `saved` up to 10 s later, which can exceed the default timeout.
+- **Limit:** A digest step still ends the delay, since it cannot be kept as a draft.
+- **Test:** `PrivateKeyDurabilityTest.postBeforeAnAdditionIsUndoneDisclosesNoEarlierPost`.

@@ -21,6 +21,7 @@ final class CredentialGrantDelay {
   private final Scheduler scheduler;
   private final Alarm expiryAlarm;
   private final Map<Statement, Long> deadlinesMillis = new HashMap<>();
+  private long draftDeadlineMillis = Long.MIN_VALUE;
 
   /** Takes the {@code expiryListener} that runs when the delay of a grant has ended. */
   CredentialGrantDelay(Scheduler scheduler, Runnable expiryListener) {
@@ -41,6 +42,21 @@ final class CredentialGrantDelay {
       }
     }
     return delayedGrants;
+  }
+
+  /**
+   * Returns whether drafts must wait for a delayed grant. An equally long interval without a wait
+   * follows each wait, so that a faulty member's repeated grants stop no author.
+   */
+  boolean shouldHoldDrafts() {
+    long nowMillis = scheduler.getTimeMillis();
+    if (deadlinesMillis.values().stream().allMatch(deadlineMillis -> deadlineMillis <= nowMillis)) {
+      return false;
+    }
+    if (nowMillis >= draftDeadlineMillis + DELAY_MILLIS) {
+      draftDeadlineMillis = nowMillis + DELAY_MILLIS;
+    }
+    return nowMillis < draftDeadlineMillis;
   }
 
   /** Ends the delays that have started. Returns false if there is no grant. */

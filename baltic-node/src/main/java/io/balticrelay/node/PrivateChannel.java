@@ -415,10 +415,17 @@ final class PrivateChannel {
     // A retry of an accepted post stays valid after a removal.
     if (engine.protocol.getMessaging().getHolders(id, post.id()) == null
         && engine.store.openLog(id).findOwnPost(post.id()) == null) {
-      // A backup that has the draft then has the epoch, even if its segments are copied later.
-      prepareEpoch();
+      checkMembership();
+      if (!isAwaitingDelayedKey()) {
+        // A backup that has the draft then has the epoch, even if its segments are copied later.
+        rotateKeyIfNeeded();
+      }
     }
     return crypto.sealDraft(post);
+  }
+
+  private boolean isAwaitingDelayedKey() {
+    return keyRing.findCurrentEpoch() == null && grantDelay.shouldHoldDrafts();
   }
 
   private void checkMembership() {
@@ -438,11 +445,15 @@ final class PrivateChannel {
   }
 
   /**
-   * Returns {@code draft} under the current key, or null after a failure. An author that has been
-   * removed since it stored the draft encrypts it for the remaining members.
+   * Returns {@code draft} under the current key, or null after a failure or during a {@link
+   * CredentialGrantDelay}. An author that has been removed since it stored the draft encrypts it
+   * for the remaining members.
    */
   @Nullable Post encryptDraft(Post draft) {
     onRosterChecked();
+    if (isAwaitingDelayedKey()) {
+      return null;
+    }
     KeyEpoch epoch = tryTask(this::rotateKeyIfNeeded) ? keyRing.findCurrentEpoch() : null;
     byte[] plaintext = crypto.openDraft(draft);
     if (epoch == null || plaintext == null) {

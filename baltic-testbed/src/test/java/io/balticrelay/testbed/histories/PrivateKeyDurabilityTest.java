@@ -155,6 +155,22 @@ class PrivateKeyDurabilityTest {
   }
 
   @Test
+  void postBeforeAnAdditionIsUndoneDisclosesNoEarlierPost() {
+    saveText(creator, "first");
+    followChannel(member);
+    creator.setDisconnected(true);
+    addMember(member);
+    creator.setDisconnected(false);
+    world.runFor(3_000);
+
+    world.awaitResult(member.getNode().postMessage(channel, new byte[1]).stored());
+    world.awaitResult(creator.getNode().removeChannelMember(channel, member.id));
+    world.runFor(SETTLE_MILLIS);
+
+    assertThat(readTexts(member)).doesNotContain("first");
+  }
+
+  @Test
   void postDuringTheGrantDelayUsesTheGrantedKey() {
     Device author = world.devices.get(0);
     Device reader = world.devices.get(1);
