@@ -78,6 +78,26 @@ class HistoryBelowFloorTest extends RetentionFleet {
   }
 
   @Test
+  void newFollowerTakesPrunedFloorOnlyWithThePolicyAndWithoutGap() {
+    long sinceMillis = getWallTimeMillis();
+    List<Long> recentIds = createPrunedHistory();
+    FakeDevice phone = fleet.addFollower(DeviceClass.PHONE);
+    FakeFleet.storeRanges(List.of(phone), fleet.createFeed(1, 10));
+    phone.service.setSince(CHANNEL, sinceMillis);
+
+    fleet.linkToAll(phone, laptops);
+    phone.links.forEach(link -> link.reverse.filter = HistoryBelowFloorTest::removePolicy);
+    fleet.advanceTime(10_000);
+    assertThat(phone.getLog().getFloors(author.id)).isEmpty();
+
+    phone.links.forEach(link -> link.reverse.filter = frame -> frame);
+    fleet.advanceTime(40_000);
+
+    assertThat(phone.getLog().getPostIds()).containsAll(recentIds);
+    assertThat(phone.getLog().gapCount).isZero();
+  }
+
+  @Test
   void takesPrunedFloorOnlyWithThePolicyAndMarksItAsGap() {
     long sinceMillis = getWallTimeMillis();
     FakeDevice phone = fleet.addFollower(DeviceClass.PHONE);
@@ -193,6 +213,28 @@ class HistoryBelowFloorTest extends RetentionFleet {
 
     assertThat(phone.getLog().getMessageCount()).isEqualTo(3);
     assertThat(phone.getLog().gapCount).isEqualTo(2);
+  }
+
+  @Test
+  void newFollowerMarksOnlyTheLoweredFloorAsGap() {
+    setRetention(1, 7);
+    postMessages(2);
+    laptops.get(2).getLog().pruneBefore(laptops.get(2).getLog().getAppendPosition());
+    postMessages(2);
+    FakeDevice phone = fleet.addFollower(DeviceClass.PHONE);
+    FakeFleet.storeRanges(List.of(phone), fleet.createFeed(1, 10));
+    laptops.get(1).getLog().pruneBefore(laptops.get(1).getLog().getAppendPosition());
+    phone.service.requestFloor(author.id, new Dependency(CHANNEL, 4, 0));
+    fleet.linkDevices(phone, laptops.get(1));
+    fleet.advanceTime(10_000);
+    assertThat(phone.getLog().getFloors(author.id)).hasSize(1);
+    assertThat(phone.getLog().gapCount).isZero();
+
+    fleet.linkDevices(phone, laptops.get(2));
+    fleet.advanceTime(10_000);
+
+    assertThat(phone.getLog().getMessageCount()).isEqualTo(3);
+    assertThat(phone.getLog().gapCount).isEqualTo(1);
   }
 
   @Test

@@ -11,8 +11,11 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** The quick set. {@code scripts/run_histories.sh} runs others, and traces a seed that fails. */
 class RandomHistoryTest {
   static LongStream listSeeds() {
-    // In the last one, a reader needs the floor of the message that replaces a released retry.
-    return LongStream.concat(LongStream.rangeClosed(1, 24), LongStream.of(12_172_091));
+    // In 12_172_091, a reader needs the floor of the message that replaces a released retry.
+    // The higher seeds have disk faults; journal/random-histories.md has their fixed bugs.
+    return LongStream.concat(
+        LongStream.rangeClosed(1, 24),
+        LongStream.of(12_172_091, 1_000_000_002_033L, 1_000_000_002_141L, 1_000_000_002_190L));
   }
 
   @ParameterizedTest
