@@ -432,3 +432,38 @@ Model-reviewed by a model that wrote none of these changes. A verdict is from re
 
 No new test was found that fails by timing alone. `taskDoesNotWaitUntilEveryEarlierBlockingTaskHasAThread` would need a stall of about 7 s.
 Ten changed or new test classes of `baltic-node`, which use real threads, passed 3 of 3 runs on bc8d17d3.
+
+## From 565fdc58 to 766cb2f5
+
+Model-reviewed by a model that wrote none of these changes. A verdict is from reading, unless it gives a run. Seeds and Java tests
+are simulated; records are of real processes.
+
+### Weaker, and tightened
+
+| Change | Verdict | Now |
+| --- | --- | --- |
+| `check_record.py` takes no revocation for a network cut (b18a5a80) | The old check was wrong: that condition drops no packet, and `revoked_holder` covers an author that knows. But the change also ignored an overlapping pause or nearby cut, and was not counted. | Only the revocation's own interval, counted as `holder_during_revocation`: 24 times in four records, whose violations are unchanged. |
+| The same: an exclusion that ended within 0.5 s before a batch arrived (b18a5a80) | The old check was wrong: replies on two connections have no order. The excuse is narrow, since the read must have begun before the exclusion ended. | Counted separately, as `exclusion_ended_during_read`: 0 times in those records. |
+| The same: a null `messageCount` (04fbc4f7) | The value is new and documented. But null passed on a healthy disk too, where it disabled `message_count` and `holder_lacks_message`. | A violation, unless the disk is damaged or had a fault in the last 30 s. Only the new rule detects a null inserted into a record. A run with 19 disk faults had 50 nulls, all excused and counted. |
+| `HistoryBelowFloorTest`: two phones follow before the pruning (1b659fa6) | Both old cases fail on 8f36da0e, and were wrong: a `FloorResponse` also carries the policy, and c5910364 already documents that a reader from the start is not told of earlier removals. But the setups with a new follower were dropped. | Both are back, with one gap less. A new follower still gets a gap when its floor is lowered, as the old case required. |
+| `OpenHistoryBugsTest` drops seeds 1000000002033, 1000000002141 and 1000000002190 (660c33cd) | They pass, but then ran nowhere. | `RandomHistoryTest` requires them to pass. |
+
+### Accepted
+
+| Change | Verdict |
+| --- | --- |
+| 14 seeds move to the slow list of `OpenHistoryBugsTest` (eefe54a4), and two more (660c33cd) | All 16 pass on 8f36da0e, so they showed no bug. Neither list can fail a build. **A pass is no evidence of a fix:** the causes of the last two are open, and have directed expected failures. |
+| Seeds 1000000004020, 1000000004577 and 1000000005163 start in the slow list | The last two still failed on 8f36da0e, and pass on 5f415821. `LostPostTest` has their open case as an expected failure. |
+| `pruned_branch_blocks_feed` reads across a 410 (259e5afe) | The old script was wrong, since R7 requires that 410. Stricter: the exact stream within the same timeout, and the device stream's end. |
+| `RaisedSinceTest` first sets `since` to 0 (259e5afe) | Three old cases fail without it. `FollowedChannels.applyChannel` makes that call with each follow, so the old setup modeled a new follow and no raise. The assertions are unchanged, and `skipsBacklogAboveHeldMessagesOnlyIfSinceWasRaised` tests both. |
+| `FakeLog` skips a detached prefix that ends at a floor (013f2dfc) | No assertion changes. Its author says that the store does the same; the two were not compared. |
+| `follow_scan_delays_caught_up` has 80 channels, not 50 (7e9a0f82) | Stricter, with the same limit. Its control is lighter: a short history, since the current build's history also triggered the scan. |
+| `check_record.py` treats a retiring node as paused, and as no holder | It is paused. No earlier workload has that fault, and `lost` is stricter. |
+| `wait_for_count` and two scripts read a null count as 0 | As strict: they require the same count by the same deadline. |
+| `PeerInputFuzzTest`, against c5910364 | As strict: the same frames. Its round trip moved to `ReleasedFramesTest`, which also checks each class. |
+| `StreamMergerTest`, against c5910364 | Stricter: four more tests. The fake follows an interface, and its faults are off by default. |
+| Seed 61200075 moves to `RandomFaultRunTest`; `.ci/run`; `open.txt` | Stricter. |
+| All other changed tests and scripts | As strict: added cases, extracted helpers, or new arguments with the old behavior. |
+
+The run with disk faults (`run_load.py --seed 1 --nodes 6 --duration 45 --rate 10 --fault-interval 2 --faults open_error,device_error,read_error`,
+on 5f415821) also had three reports of `behind_forgotten`, which were not traced, and three of `crash`, each a start that exited with an injected I/O error.
