@@ -433,7 +433,7 @@ Model-reviewed by a model that wrote none of these changes. A verdict is from re
 No new test was found that fails by timing alone. `taskDoesNotWaitUntilEveryEarlierBlockingTaskHasAThread` would need a stall of about 7 s.
 Ten changed or new test classes of `baltic-node`, which use real threads, passed 3 of 3 runs on bc8d17d3.
 
-## From 565fdc58 to 766cb2f5
+## From 565fdc58 to 7fa72d95
 
 Model-reviewed by a model that wrote none of these changes. A verdict is from reading, unless it gives a run. Seeds and Java tests
 are simulated; records are of real processes.
@@ -446,7 +446,7 @@ are simulated; records are of real processes.
 | The same: an exclusion that ended within 0.5 s before a batch arrived (b18a5a80) | The old check was wrong: replies on two connections have no order. The excuse is narrow, since the read must have begun before the exclusion ended. | Counted separately, as `exclusion_ended_during_read`: 0 times in those records. |
 | The same: a null `messageCount` (04fbc4f7) | The value is new and documented. But null passed on a healthy disk too, where it disabled `message_count` and `holder_lacks_message`. | A violation, unless the disk is damaged or had a fault in the last 30 s. Only the new rule detects a null inserted into a record. A run with 19 disk faults had 50 nulls, all excused and counted. |
 | `HistoryBelowFloorTest`: two phones follow before the pruning (1b659fa6) | Both old cases fail on 8f36da0e, and were wrong: a `FloorResponse` also carries the policy, and c5910364 already documents that a reader from the start is not told of earlier removals. But the setups with a new follower were dropped. | Both are back, with one gap less. A new follower still gets a gap when its floor is lowered, as the old case required. |
-| `OpenHistoryBugsTest` drops seeds 1000000002033, 1000000002141 and 1000000002190 (660c33cd) | They pass, but then ran nowhere. | `RandomHistoryTest` requires them to pass. |
+| `OpenHistoryBugsTest` drops seeds 1000000002033, 1000000002141 and 1000000002190 (660c33cd), then 1000000004577 and 1000000005163 (766cb2f5) | They pass, but then ran nowhere. | `RandomHistoryTest` requires them to pass. |
 
 ### Accepted
 
@@ -462,8 +462,11 @@ are simulated; records are of real processes.
 | `wait_for_count` and two scripts read a null count as 0 | As strict: they require the same count by the same deadline. |
 | `PeerInputFuzzTest`, against c5910364 | As strict: the same frames. Its round trip moved to `ReleasedFramesTest`, which also checks each class. |
 | `StreamMergerTest`, against c5910364 | Stricter: four more tests. The fake follows an interface, and its faults are off by default. |
-| Seed 61200075 moves to `RandomFaultRunTest`; `.ci/run`; `open.txt` | Stricter. |
+| Seed 61200075 moves to `RandomFaultRunTest`; `.ci/run` | Stricter. |
+| `open.txt` loses ten scripts and gains five | No check changes. The ten were not rerun for this reading. |
 | All other changed tests and scripts | As strict: added cases, extracted helpers, or new arguments with the old behavior. |
 
 The run with disk faults (`run_load.py --seed 1 --nodes 6 --duration 45 --rate 10 --fault-interval 2 --faults open_error,device_error,read_error`,
-on 5f415821) also had three reports of `behind_forgotten`, which were not traced, and three of `crash`, each a start that exited with an injected I/O error.
+on 5f415821) also had six reports, under both versions of the checker. Three are `crash`, each a start that exited with an injected I/O error.
+Three are `behind_forgotten`: a channel became `behind` during a disk error, with a `missingCount` of 0, and `current` within 1 s of its end.
+These look like false reports, but their cause was not traced, and no excuse was added.

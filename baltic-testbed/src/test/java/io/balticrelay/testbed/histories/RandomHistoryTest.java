@@ -15,7 +15,13 @@ class RandomHistoryTest {
     // The higher seeds have disk faults; journal/random-histories.md has their fixed bugs.
     return LongStream.concat(
         LongStream.rangeClosed(1, 24),
-        LongStream.of(12_172_091, 1_000_000_002_033L, 1_000_000_002_141L, 1_000_000_002_190L));
+        LongStream.of(
+            12_172_091,
+            1_000_000_002_033L,
+            1_000_000_002_141L,
+            1_000_000_002_190L,
+            1_000_000_004_577L,
+            1_000_000_005_163L));
   }
 
   @ParameterizedTest
