@@ -90,7 +90,7 @@ final class HiddenBranchCopier {
   private List<PendingCopy> listPendingCopies(long sinceMillis) throws IOException {
     List<PendingCopy> copies = new ArrayList<>();
     for (Branch source : feed.getBranches()) {
-      if (source.getKind() != Branch.Kind.HIDDEN || source.getMaxTimestamp() < sinceMillis) {
+      if (source.getKind() != Branch.Kind.HIDDEN || computeTimestampBound(source) < sinceMillis) {
         continue;
       }
       Branch target = findTarget(source);
@@ -104,6 +104,24 @@ final class HiddenBranchCopier {
     }
     copies.sort(Comparator.comparingLong(PendingCopy::sequence));
     return copies;
+  }
+
+  /**
+   * Returns an upper bound on the timestamps in the hidden branch {@code source}. Its maximum may
+   * be inherited from the parent's messages after the fork. The floors then give a tighter bound,
+   * because a message is hidden only if a floor covers its sequence number and timestamp.
+   */
+  private long computeTimestampBound(Branch source) {
+    long maxTimestamp = source.getMaxTimestamp();
+    if (source.getParent() == Placement.NO_BRANCH
+        || feed.getBranches().get(source.getParent()).getMaxTimestamp() < maxTimestamp) {
+      return maxTimestamp;
+    }
+    return feed.getBranches().stream()
+        .filter(branch -> branch.getFloorSequence() >= source.getFirstHeldSequence())
+        .mapToLong(branch -> Math.min(maxTimestamp, branch.getFloorTimestamp()))
+        .max()
+        .orElse(maxTimestamp);
   }
 
   /** Returns the copy that ends at a held message of {@code source}, or null. */

@@ -115,6 +115,24 @@ class HiddenBranchTest extends SmallStoreFixture {
     assertDelivered(1L, 2L, 3L, 4L, 100L, 101L);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void excludesHiddenSideBranchWhoseParentHasNewerMessages(boolean isRebuilt) throws IOException {
+    store.appendChain(List.of(feed.get(0), TestMessage.createAt(CAROL, feed.get(0), 100, 10)));
+    addHiddenFloor();
+    store.appendSingly(feed.subList(1, 4));
+    reopenStore(isRebuilt);
+
+    assertThat(store.getLog().hasHiddenMessages(5)).isFalse();
+    assertThat(store.getLog().deliverHiddenMessages(5)).isFalse();
+    assertDelivered(1L, 100L);
+    assertThat(store.getLog().hasHiddenMessages(4)).isTrue();
+
+    deliverHiddenMessages();
+
+    assertDelivered(1L, 100L, 2L, 3L, 4L);
+  }
+
   @Test
   void keepsCopiesWhoseSourceIsPruned() throws IOException {
     appendAboveHiddenFloor();
