@@ -4,5 +4,5 @@
   everything, and the removed member read a later post.
 - **Cause.** `CopyTracker` kept its holders when the log gained a roster, a key or a retention policy.
 - **Fix and cost.** Each such statement clears the holders, which must acknowledge again.
-- **Limit.** An acknowledgement names no statement. One that is in flight from before the statement until the next request counts for it; not reproduced.
+- **Limit.** An acknowledgement names no statement. One that is in flight from before the statement until the next request [counted for it](bug-retire-counts-stale-acknowledgement.md).
 - **Test.** `PrivateRetirementTest.laterRemovalNeedsNewAcknowledgements`.

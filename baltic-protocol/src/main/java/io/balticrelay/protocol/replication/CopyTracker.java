@@ -44,6 +44,9 @@ final class CopyTracker {
   /** The peers whose version vector has equaled this log's. */
   private final Set<ChannelPeer> matchedPeers = new HashSet<>();
 
+  /** The peers whose acknowledgements may answer a request that lacks the latest statement. */
+  private final Set<ChannelPeer> outdatedPeers = new HashSet<>();
+
   private final Map<ChannelPeer, Set<FeedPosition>> unacknowledgedHeads = new HashMap<>();
   private final Map<ChannelPeer, Progress> progressByPeer = new HashMap<>();
   private @Nullable List<FeedPosition> heads;
@@ -71,6 +74,7 @@ final class CopyTracker {
       holders.clear();
       unacknowledgedHeads.clear();
       progressByPeer.clear();
+      outdatedPeers.addAll(channel.getPeers());
       startMillis = context.getTimeMillis();
     }
   }
@@ -154,6 +158,7 @@ final class CopyTracker {
     }
     progressByPeer.remove(peer);
     matchedPeers.remove(peer);
+    outdatedPeers.remove(peer);
     unacknowledgedHeads.remove(peer);
   }
 
@@ -259,6 +264,10 @@ final class CopyTracker {
 
   /** The link authenticates {@code peer}, so its own acknowledgement needs no signature check. */
   void onAcknowledgement(ChannelPeer peer, Acknowledgement acknowledgement) {
+    if (outdatedPeers.contains(peer) && !hasSameStatements(peer)) {
+      return;
+    }
+    outdatedPeers.remove(peer);
     Set<FeedPosition> remaining = unacknowledgedHeads.get(peer);
     if (remaining != null && acknowledgement.holder().getMemberId().equals(peer.getId())) {
       acknowledgement.positions().forEach(remaining::remove);

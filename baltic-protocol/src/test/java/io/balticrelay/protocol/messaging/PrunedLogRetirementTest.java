@@ -12,6 +12,27 @@ import org.junit.jupiter.params.provider.ValueSource;
 class PrunedLogRetirementTest extends RetentionFleet {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
+  void delayedAcknowledgementCoversNoLaterStatement(boolean arePeersPaused) {
+    postMessages(3);
+    if (arePeersPaused) {
+      laptops.forEach(laptop -> laptop.service.setPriority(CHANNEL, FetchPriority.PAUSED));
+    }
+    laptops.forEach(laptop -> laptop.links.forEach(link -> link.delayMillis = 4_000));
+    author.service.startRetirement();
+    fleet.advanceTime(2_000);
+    author.links.forEach(link -> link.delayMillis = 25_000);
+
+    setRetention(1, 30);
+
+    assertThat(author.service.listUnconfirmedLogs()).hasSize(1);
+    author.links.forEach(link -> link.delayMillis = 10);
+    laptops.forEach(laptop -> laptop.links.forEach(link -> link.delayMillis = 10));
+    fleet.advanceTime(60_000);
+    assertThat(author.service.listUnconfirmedLogs()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
   void pausedPeersWithSameFloorsCountUnlessTheyRetire(boolean arePeersRetiring) {
     setRetention(1, 1);
     postMessages(3);
