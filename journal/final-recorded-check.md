@@ -1,0 +1,60 @@
+# The final recorded check
+
+A tester, a model that wrote none of the product, ran real processes under load and faults on one shared 32-core machine (load average 12 to 44).
+Each seed ran once, and no checker was changed. Commit e525fec2 differs from 4d8bb854 in one product change, 71fedbfc, which concerns retirement.
+
+No checker reported a lost saved post, a duplicate, a wrong order, a false `caughtUp`, isolation or a disclosure. Reports A and B are failures of the product.
+
+| Run | Commit | Stored posts | Deliveries | Faults | Reports |
+| --- | --- | --- | --- | --- | --- |
+| Audit 940103 | 4d8bb854 | 11,567 | 237,106 | | None |
+| Audit 301 | 4d8bb854 | 11,584 | 234,084 | | **Failed:** 8 `undelivered` (A) |
+| Load 9501, every feature, disk faults | 4d8bb854 | 5,307 | 209,562 | 42 | 54 `offset_changed` (B), 1 `offset_gap` (C), 1 `crash` (D) |
+| Load 9502, one survivor | 4d8bb854 | 2,649 | 164,026 | 51 | None |
+| Load 9503, 11 retirements | 4d8bb854 | 1,601 | 75,242 | 23 | 3 `stored_list` (E), 2 `unexpected_error` (F) |
+| Load 9507, 10 retirements | e525fec2 | 1,440 | 64,039 | 33 | 8 `stored_list` (E) |
+
+Run 9502 did not converge after seven of its eight stores were erased. The checker excused 368 missing deliveries of posts whose every known copy was erased,
+and 2,324 that device streams held behind those.
+
+## Reports
+
+- **A. Open; a variant of [the short connection](bug-short-connection-splits-posts.md).** Eight device streams lacked one saved open post for 197 s; the channel streams had it at once.
+  Node 9 was killed at 15.3 s. A private post of node 5 stayed a draft from 15.8 to 18.8 s, which fits `RosterCheck`: it awaits each peer until that peer is suspected.
+  The author's next open post was saved at 16.3 s. A partition began at 16.9 s, and the author was stopped from 22.4 to 205.2 s with a second private draft.
+  The streams delivered all of them in order at 213.6 s.
+- **B. Seen once; not reproduced.** A stopped node's segment was truncated. The node started with 54 messages, lost power 0.6 s later, and started with 51.
+  The last three returned under other offsets, against S21. The reader was told (410 `offset_mismatch`), as in S22.
+  Probable cause: `ActiveSegment` syncs `.index` once in 2 MiB, which record 51 had just passed, and `LogRecovery` does not sync it when it finds the segment short.
+  A reduced case with 20 small posts kept its index and offsets in 4 of 4 runs, so that cause is unconfirmed.
+- **C. Documented (R9).** A node with an erased store fetched a pruned channel, and the pruned messages took offset 10. No message ever had that offset,
+  each author's sequence numbers were contiguous, and the reader at offset 9 got 410 `pruned`. The report concerns a later reader from the start (R10).
+- **D. The injected fault.** A node was restarted while every file operation of its store failed. It exited with an error for `store/lock`, and started after the fault.
+- **E. Documented in `StoredPost`.** An unsaved post of an unfollowed private channel is listed with an empty payload, and the checker identifies posts by their payloads.
+- **F. A correct refusal.** Two requests to add a member got 409 `not_followed` while the administrator had unfollowed the channel.
+
+## Commands
+
+```sh
+python3 scripts/audit_promises.py run --features --seed SEED --launcher "$BALTIC" DIRECTORY
+
+export PYTHONPATH=scripts/harness
+python3 scripts/bugs/record/run_load.py --seed SEED --out DIRECTORY --keep-stores OPTIONS
+python3 scripts/bugs/record/check_record.py DIRECTORY
+
+FEAT=since,pause,unfollow,metered,private,clocks,latency,lazy_readers,retention,after_id,bulk,concurrent_retries,overlap
+BASE=kill,restart,offline_start,pause,cut,partition,disconnect,wipe,restore,full_disk,kill_many
+NET=fork,crash_loop,full_disk_start,packet_loss,one_way_cut,nat_reset,hot_backup,interrupted_start,interrupted_stop,revoke
+DISK=damage,power_loss,power_loss_many,freeze,read_error,write_error,sync_error,open_error,device_error,stat_error,lose_derived,damage_derived,damage_running,truncate_segment,lose_channel,lose_state
+```
+
+| Seed | `OPTIONS` |
+| --- | --- |
+| 9501 | `--features $FEAT --faults $BASE,$NET,$DISK --rate 20 --fault-interval 3 --nodes 10` |
+| 9502 | `--nodes 8 --duration 90 --rate 20 --fault-interval 2 --fault-scale 0.4 --faults kill,restart,offline_start,pause,cut,partition,disconnect,full_disk,power_loss,power_loss_many,interrupted_stop --features pause,unfollow,private,concurrent_retries,lazy_readers --survivor` |
+| 9503 | `--nodes 8 --duration 80 --rate 15 --max-lines 20 --fault-interval 3 --fault-scale 0.3 --faults kill,restart,disconnect,retire,retire,full_disk,partition --features overlap,pause,unfollow,private --retire-all` |
+| 9504 | `--nodes 8 --features $FEAT --faults $BASE,$NET --rate 15 --max-lines 20 --fault-interval 3 --initial-launcher $BALTIC_RELEASED` |
+| 9505 | `--nodes 8 --features $FEAT --faults $BASE,$NET --rate 20 --fault-interval 2` |
+| 9507 | `--nodes 8 --duration 80 --rate 15 --max-lines 20 --fault-interval 3 --fault-scale 0.3 --faults kill,restart,disconnect,retire,retire,full_disk,partition --features overlap,pause,unfollow,private --retire-all` |
+
+`$BALTIC_RELEASED` is the launcher of c5910364.
