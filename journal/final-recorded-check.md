@@ -9,9 +9,12 @@ No checker reported a lost saved post, a duplicate, a wrong order, a false `caug
 | --- | --- | --- | --- | --- | --- |
 | Audit 940103 | 4d8bb854 | 11,567 | 237,106 | | None |
 | Audit 301 | 4d8bb854 | 11,584 | 234,084 | | **Failed:** 8 `undelivered` (A) |
+| Audit 950101 | 4d8bb854 | 11,069 | 217,932 | | None |
 | Load 9501, every feature, disk faults | 4d8bb854 | 5,307 | 209,562 | 42 | 54 `offset_changed` (B), 1 `offset_gap` (C), 1 `crash` (D) |
 | Load 9502, one survivor | 4d8bb854 | 2,649 | 164,026 | 51 | None |
 | Load 9503, 11 retirements | 4d8bb854 | 1,601 | 75,242 | 23 | 3 `stored_list` (E), 2 `unexpected_error` (F) |
+| Load 9504, every feature, upgrade | e525fec2 | 3,587 | 126,780 | 52 | 630 `unexpected_error` (F), 23 `repeat_reports_stored` (G) |
+| Load 9505, every feature | e525fec2 | 3,832 | 140,385 | 54 | 2 `offset_gap` (C), 1 `stored_list` (E), 4 `short_read` (H) |
 | Load 9507, 10 retirements | e525fec2 | 1,440 | 64,039 | 33 | 8 `stored_list` (E) |
 
 Run 9502 did not converge after seven of its eight stores were erased. The checker excused 368 missing deliveries of posts whose every known copy was erased,
@@ -23,15 +26,21 @@ and 2,324 that device streams held behind those.
   Node 9 was killed at 15.3 s. A private post of node 5 stayed a draft from 15.8 to 18.8 s, which fits `RosterCheck`: it awaits each peer until that peer is suspected.
   The author's next open post was saved at 16.3 s. A partition began at 16.9 s, and the author was stopped from 22.4 to 205.2 s with a second private draft.
   The streams delivered all of them in order at 213.6 s.
-- **B. Seen once; not reproduced.** A stopped node's segment was truncated. The node started with 54 messages, lost power 0.6 s later, and started with 51.
+- **B. New and open.** A stopped node's segment was truncated. The node started with 54 messages, lost power 0.6 s later, and started with 51.
   The last three returned under other offsets, against S21. The reader was told (410 `offset_mismatch`), as in S22.
-  Probable cause: `ActiveSegment` syncs `.index` once in 2 MiB, which record 51 had just passed, and `LogRecovery` does not sync it when it finds the segment short.
-  A reduced case with 20 small posts kept its index and offsets in 4 of 4 runs, so that cause is unconfirmed.
+  Cause: `ActiveSegment` syncs `.index` once in 2 MiB, which record 51 had just passed, and `LogRecovery` does not sync it when it finds the segment short.
+  A reduced case failed 2 of 2 runs: `.index` was empty, 9 of 20 messages remained, and the cursor got 410. It passes without the truncation.
+  A first version, whose author stayed online and supplied the messages again, passed 4 of 4.
 - **C. Documented (R9).** A node with an erased store fetched a pruned channel, and the pruned messages took offset 10. No message ever had that offset,
   each author's sequence numbers were contiguous, and the reader at offset 9 got 410 `pruned`. The report concerns a later reader from the start (R10).
+  Run 9505 has the same at offset 128 of a restored store.
 - **D. The injected fault.** A node was restarted while every file operation of its store failed. It exited with an error for `store/lock`, and started after the fault.
 - **E. Documented in `StoredPost`.** An unsaved post of an unfollowed private channel is listed with an empty payload, and the checker identifies posts by their payloads.
-- **F. A correct refusal.** Two requests to add a member got 409 `not_followed` while the administrator had unfollowed the channel.
+- **F. Correct refusals.** In run 9503, two requests to add a member got 409 `not_followed` while the administrator had unfollowed the channel.
+  In run 9504, a node's clock was about 400 days behind, and each retry of a `since` of the true date got 400 (C18).
+- **G. A fixed bug of the earlier release.** All 23 precede the upgrade.
+- **H. [A plain read ends at a pruned gap](bug-plain-read-ends-at-pruned-gap.md).** Each read ended just before a pruned offset, 128 or 164, and reads from those cursors got 410 `pruned`.
+  The record omits the header `Baltic-Truncated`, so this check does not show whether it was sent.
 
 ## Commands
 
