@@ -10,6 +10,7 @@ No checker reported a lost saved post, a duplicate, a wrong order, a false `caug
 | Audit 940103 | 4d8bb854 | 11,567 | 237,106 | | None |
 | Audit 301 | 4d8bb854 | 11,584 | 234,084 | | **Failed:** 8 `undelivered` (A) |
 | Audit 950101 | 4d8bb854 | 11,069 | 217,932 | | None |
+| Audit 950102 | e525fec2 | 11,399 | 217,960 | | **Failed:** 18 `undelivered` (A) |
 | Load 9501, every feature, disk faults | 4d8bb854 | 5,307 | 209,562 | 42 | 54 `offset_changed` (B), 1 `offset_gap` (C), 1 `crash` (D) |
 | Load 9502, one survivor | 4d8bb854 | 2,649 | 164,026 | 51 | None |
 | Load 9503, 11 retirements | 4d8bb854 | 1,601 | 75,242 | 23 | 3 `stored_list` (E), 2 `unexpected_error` (F) |
@@ -26,6 +27,8 @@ and 2,324 that device streams held behind those.
   Node 9 was killed at 15.3 s. A private post of node 5 stayed a draft from 15.8 to 18.8 s, which fits `RosterCheck`: it awaits each peer until that peer is suspected.
   The author's next open post was saved at 16.3 s. A partition began at 16.9 s, and the author was stopped from 22.4 to 205.2 s with a second private draft.
   The streams delivered all of them in order at 213.6 s.
+  Seed 950102 has the same sequence: a kill at 21.3 s, a private draft at 22.3 s, two saved open posts, and the author's stop at 23.8 s. Device streams held them until 224.2 s.
+  One of them, in the channel `expiring`, then reached only two device streams.
 - **B. New and open.** A stopped node's segment was truncated. The node started with 54 messages, lost power 0.6 s later, and started with 51.
   The last three returned under other offsets, against S21. The reader was told (410 `offset_mismatch`), as in S22.
   Cause: `ActiveSegment` syncs `.index` once in 2 MiB, which record 51 had just passed, and `LogRecovery` does not sync it when it finds the segment short.
