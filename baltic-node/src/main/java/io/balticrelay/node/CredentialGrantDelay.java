@@ -44,13 +44,18 @@ final class CredentialGrantDelay {
     return delayedGrants;
   }
 
+  boolean hasDelayedGrant() {
+    long nowMillis = scheduler.getTimeMillis();
+    return deadlinesMillis.values().stream().anyMatch(deadlineMillis -> deadlineMillis > nowMillis);
+  }
+
   /**
    * Returns whether drafts must wait for a delayed grant. An equally long interval without a wait
    * follows each wait, so that a faulty member's repeated grants stop no author.
    */
   boolean shouldHoldDrafts() {
     long nowMillis = scheduler.getTimeMillis();
-    if (deadlinesMillis.values().stream().allMatch(deadlineMillis -> deadlineMillis <= nowMillis)) {
+    if (!hasDelayedGrant()) {
       return false;
     }
     if (nowMillis >= draftDeadlineMillis + DELAY_MILLIS) {

@@ -546,7 +546,9 @@ final class PrivateChannel {
 
   /** Implements {@link PrivacyPolicy#areKeysShared}. A former member grants only its own keys. */
   boolean areKeysShared(Set<MemberId> holders) {
-    if (!tryTask(this::publishChanges) || !tryTask(this::refreshKeyRing)) {
+    if (!tryTask(this::publishChanges)
+        || !tryTask(this::refreshKeyRing)
+        || grantDelay.hasDelayedGrant()) {
       return false;
     }
     ChannelRoster roster = keyRing.getRoster();

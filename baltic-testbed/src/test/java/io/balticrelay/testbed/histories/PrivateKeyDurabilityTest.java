@@ -171,6 +171,24 @@ class PrivateKeyDurabilityTest {
   }
 
   @Test
+  void retirementIsNotConfirmedDuringTheGrantDelay() {
+    followChannel(newcomer);
+    saveText(creator, "first");
+    addMember(member);
+    creator.closeProcess();
+    world.awaitResult(member.getNode().followChannel(channel));
+    world.runFor(1_000);
+
+    world.awaitResult(member.getNode().startRetirement());
+    world.runFor(8_000);
+
+    assertThat(readTexts(member)).isEmpty();
+    assertThat(world.awaitResult(member.getNode().getStatus()).unconfirmedChannels()).hasSize(1);
+    world.runFor(SETTLE_MILLIS);
+    assertThat(world.awaitResult(member.getNode().getStatus()).unconfirmedChannels()).isEmpty();
+  }
+
+  @Test
   void postDuringTheGrantDelayUsesTheGrantedKey() {
     Device author = world.devices.get(0);
     Device reader = world.devices.get(1);
