@@ -1,13 +1,37 @@
 # What the fixes since c5910364 cost together
 
-`baltic bench catch-up --messages 115200 --authors 1200` on real processes, on an idle machine with 32 cores. The commits alternated, three
-runs each after one warm-up. Each `bug-*` file has the cost of its own fix.
+Real processes, on a machine with 32 cores that ran nothing else. The commits alternated, three runs each. Each `bug-*` file has the cost of its own fix.
+The later product changes concern only retirement.
 
-| Median and range | c5910364 | 1bf08072 |
+`baltic bench catch-up --messages 115200 --authors 1200` and `baltic bench api`, after one warm-up:
+
+| Median and range | c5910364 | 4d8bb854 |
 | --- | --- | --- |
-| Catch-up, s | 1.20 (1.07–1.29) | 1.31 (1.25–1.32) |
-| Its CPU time, s | 2.20 (2.07–2.24) | 2.38 (2.18–2.40) |
-| Start, s | 0.16 (0.16–0.19) | 0.21 (0.20–0.21) |
-| Peak RSS, MiB | 108 (106–108) | 111 (111–115) |
+| Catch-up, s | 1.27 (1.27–1.29) | 1.28 (1.19–1.31) |
+| Its CPU time, s | 2.34 (2.32–2.40) | 2.19 (2.14–2.32) |
+| Its peak RSS, MiB | 107 (106–109) | 109 (108–111) |
+| Saved posts a second, library | 2,666 (2,286–2,729) | 2,434 (2,171–2,593) |
+| Saved posts a second, HTTP | 1,700 (1,602–1,744) | 1,336 (1,289–1,497) |
+| Saved posts a second, command line | 1,477 (1,406–1,620) | 1,509 (1,379–1,584) |
+| Time to `saved`, library, p50, ms | 3.2 (3.2–3.3) | 4.2 (4.1–4.5) |
+| Thousands of reads a second, library | 229 (193–230) | 147 (141–161) |
+| Thousands of reads a second, HTTP | 154 (139–159) | 81 (79–84) |
 
-Saved posts a second and the real `steady` workload have not been compared yet.
+Reads have lost a third to a half of their rate; that was not profiled. An earlier comparison, with 1bf08072, gave 1.20 against 1.31 s for the catch-up.
+
+## `steady` with 900 devices
+
+No run had a violation. The host was contended during seeds 450 and 451 of the comparison with e525fec2: the machine waited 100 to 290 s for processors,
+and otherwise 4 to 29 s. That comparison was not repeated. In seed 451, e525fec2 also used half as much CPU time again as in its other runs, and sent
+3.1 bytes for each live payload byte. That resembles [stalls taken for congestion](stalls-as-congestion.md), but was not traced, and a regression is not excluded.
+
+| p50 / p99 | Seed 450 | Seed 451 | Seed 452 |
+| --- | --- | --- | --- |
+| Excess, s: c5910364 | 1.48 / 2.33 | 1.53 / 3.41 | 1.22 / 1.65 |
+| e525fec2 | 1.83 / 4.36 | 2.29 / 5.15 | 1.34 / 1.60 |
+| Live delivery, ms: c5910364 | 119 / 494 | 134 / 1,044 | 120 / 216 |
+| e525fec2 | 122 / 1,044 | 153 / 4,751 | 120 / 245 |
+| CPU time of the whole run, s: c5910364 | 1,933 | 2,035 | 1,832 |
+| e525fec2 | 2,106 | 3,246 | 2,255 |
+
+The comparison with 565fdc58, which lacks the last fixes, was not contended. [Performance](../docs/performance.md) has it: 15% more CPU time in the median.

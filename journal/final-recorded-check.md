@@ -70,3 +70,8 @@ DISK=damage,power_loss,power_loss_many,freeze,read_error,write_error,sync_error,
 | 9507 | `--nodes 8 --duration 80 --rate 15 --max-lines 20 --fault-interval 3 --fault-scale 0.3 --faults kill,restart,disconnect,retire,retire,full_disk,partition --features overlap,pause,unfollow,private --retire-all` |
 
 `$BALTIC_RELEASED` is the launcher of c5910364.
+
+## Other runs
+
+The lead, a model, simulated 20,000 devices with seed 63 on 357ff419. `churn30` had no violation. `hubs` had four `caught_up_overdue`, the first of 30.9 s,
+which were not traced. `field` was stopped at 210 of 600 s, without a result.
