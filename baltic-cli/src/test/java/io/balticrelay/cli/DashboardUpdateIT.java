@@ -74,13 +74,13 @@ class DashboardUpdateIT extends DashboardFixture {
     phone.client().sendRequest("POST", "/v1/connect");
     waitForText(browser, "messages", "line-14999 ");
 
-    waitUntil(
-        "a marked gap",
-        () -> {
-          browser.executeScript("arguments[0].click()", findElement("older-button"));
-          return findElement("messages").getDomProperty("textContent").contains("not arrived");
-        });
-    assertThat(findElement("channel-problem").getText()).contains("Catching up");
+    // A page that arrives scrolls the list, so none may be pending when the reader goes to the gap.
+    do {
+      int shownCount = getShownTexts().size();
+      browser.executeScript("arguments[0].click()", findElement("older-button"));
+      waitUntil("an older page", () -> getShownTexts().size() > shownCount);
+    } while (!findElement("messages").getDomProperty("textContent").contains("not arrived"));
+    waitForText(browser, "channel-problem", "Catching up");
     browser.executeScript("document.querySelector('.gap:not(:empty)')?.scrollIntoView()");
     saveScreenshot("catch-up");
     throttle.destroyForcibly().waitFor();
