@@ -109,7 +109,7 @@ public final class ChannelTable implements LogPruner.Host {
     this.storedReplicas = new StoredValue(context, "carried-channels", this::writeReplicas);
     this.archiveHolders = new ArchiveHolders(context);
     this.archiveVersions = new ArchiveVersions(context);
-    this.archiveRecruiter = new ArchiveRecruiter(context);
+    this.archiveRecruiter = new ArchiveRecruiter(context, this::isOpen);
     this.shares = new RecruiterShares(context);
     this.checkAlarm = context.createAlarm(this::checkNextArchive);
   }

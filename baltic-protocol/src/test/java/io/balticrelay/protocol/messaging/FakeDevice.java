@@ -35,6 +35,7 @@ final class FakeDevice implements Overlay {
   boolean hasUnlinkedCarrier;
   final Set<MemberId> revokedMembers = new HashSet<>();
   List<ChannelId> archivedChannels = List.of();
+  boolean areArchivesScarce;
   long wallClockOffsetMillis;
   NatType natType = NatType.CONE;
   FakeStore store;
@@ -173,6 +174,11 @@ final class FakeDevice implements Overlay {
   @Override
   public void setArchivedChannels(Collection<ChannelId> archived) {
     archivedChannels = List.copyOf(archived);
+  }
+
+  @Override
+  public List<ChannelId> takeScarceArchives() {
+    return areArchivesScarce ? archivedChannels : List.of();
   }
 
   @Override
