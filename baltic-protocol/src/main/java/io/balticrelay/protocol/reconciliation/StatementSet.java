@@ -174,6 +174,12 @@ public final class StatementSet implements ReconciledSet<Statement> {
     return true;
   }
 
+  /** Returns whether the store has yet to accept a change of the set. */
+  public boolean hasUnwrittenStatements() {
+    return pendingWrites.getUpdates(channel).keySet().stream()
+        .anyMatch(stateKey -> stateKey.startsWith(KEY_PREFIX));
+  }
+
   /**
    * Verifies and stores {@code statement}. The whole set is durable after the store's next sync.
    *

@@ -226,12 +226,15 @@ final class CopyTracker {
         return;
       }
     }
+    List<Long> fingerprints = listRequiredStatements();
+    if (fingerprints.size() == ReplicateRequest.MAX_STATEMENT_COUNT && !hasSameStatements(peer)) {
+      return; // Only the peer's status covers the statements beyond the limit of a request.
+    }
     List<FeedPosition> positions =
         unacknowledgedHeads.computeIfAbsent(peer, unused -> new LinkedHashSet<>(required)).stream()
             .limit(Acknowledgement.MAX_POSITION_COUNT)
             .collect(Collectors.toList());
-    peer.sendFrame(
-        new ReplicateRequest(channel.getId(), positions, true, false, listRequiredStatements()));
+    peer.sendFrame(new ReplicateRequest(channel.getId(), positions, true, false, fingerprints));
   }
 
   /** A current peer with messages has a different vector, since this log has none. */

@@ -70,7 +70,9 @@ final class ReplicaAcknowledger {
 
   void onRequest(ChannelPeer peer, ReplicateRequest request) {
     List<Long> required = request.requiredStatements();
+    boolean mayBeTruncated = required.size() == ReplicateRequest.MAX_STATEMENT_COUNT;
     if (!host.getStatements().containsAll(required)
+        || (mayBeTruncated && host.getStatements().hasUnwrittenStatements())
         || !context
             .getPrivacyPolicy()
             .checkStatementCopy(channel.getId(), required, () -> deferralAlarm.scheduleWithin(0))) {
