@@ -235,12 +235,17 @@ public final class FloorNegotiator implements OfferFilter {
     return provisionalFloors.isHistoryExcluded(author);
   }
 
-  /** Takes the {@code positions} of a request for acknowledgements, oldest first. */
+  /** Takes the {@code positions} of a request for acknowledgements, each author's oldest first. */
   public void onReplicateRequest(List<FeedPosition> positions) {
-    if (!positions.isEmpty()
-        && !positions.get(0).author().equals(context.getSelf())
-        && isHistoryExcluded(positions.get(0).author())
-        && provisionalFloors.recordRefusal(positions.get(0))) {
+    Set<MemberId> authors = new HashSet<>();
+    boolean isHistoryOwed = false;
+    for (FeedPosition position : positions) {
+      MemberId author = position.author();
+      if (authors.add(author) && !author.equals(context.getSelf()) && isHistoryExcluded(author)) {
+        isHistoryOwed |= provisionalFloors.recordRefusal(position);
+      }
+    }
+    if (isHistoryOwed) {
       restartPolls();
     }
   }
