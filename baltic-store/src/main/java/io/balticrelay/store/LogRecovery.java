@@ -197,6 +197,7 @@ final class LogRecovery {
         context.files().syncFile(directory.getSegmentPath(startPosition));
       }
       completeIndexFile();
+      directory.syncIndexFile(context, startPosition);
       // An append would share a bad sector, or fill the missing end with zeros and so hide the
       // loss.
       directory.addSegment(startPosition + recordBytes);

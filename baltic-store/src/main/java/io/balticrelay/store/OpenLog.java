@@ -633,6 +633,7 @@ final class OpenLog implements Closeable {
     while (!checkedSegments.containsAll(suspectSegments)) {
       for (long startPosition : new TreeSet<>(suspectSegments)) {
         if (checkedSegments.add(startPosition)) {
+          directory.syncIndexFile(context, startPosition);
           SegmentCheck.Result result =
               SegmentCheck.findLostMessages(
                   context, directory, index.getView(), startPosition, index.getEnd());
@@ -679,8 +680,11 @@ final class OpenLog implements Closeable {
                           records ->
                               SegmentCheck.findLostMessages(
                                   context, directory, records.getView(), startPosition, end));
-              if (result != null && !result.damagedSpans().isEmpty() && !isClosed) {
-                directory.setDamaged(context, startPosition, true);
+              if (result != null && result.hasLostMessages() && !isClosed) {
+                directory.syncIndexFile(context, startPosition);
+                if (!result.damagedSpans().isEmpty() && !isClosed) {
+                  directory.setDamaged(context, startPosition, true);
+                }
               }
               return () -> {
                 try {

@@ -21,7 +21,11 @@ final class SegmentCheck {
    * @param damagedSpans those whose bytes were read, or are missing
    * @param unreadableSpans those whose read has failed
    */
-  record Result(List<LostSpan> damagedSpans, List<LostSpan> unreadableSpans) {}
+  record Result(List<LostSpan> damagedSpans, List<LostSpan> unreadableSpans) {
+    boolean hasLostMessages() {
+      return !damagedSpans.isEmpty() || !unreadableSpans.isEmpty();
+    }
+  }
 
   /** Reads the messages of the segment at {@code startPosition} that are before {@code end}. */
   static Result findLostMessages(

@@ -5,8 +5,10 @@ import io.balticrelay.protocol.identity.Identifiers;
 import java.io.IOException;
 import java.nio.Buffer;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -181,6 +183,21 @@ final class SegmentDirectory {
       context.disk().syncDirectory(path);
     }
     segments.remove(start);
+  }
+
+  /**
+   * Syncs the index file of a damaged or unreadable segment. It may have the only copy of the
+   * headers, which determine the offsets of all later messages.
+   */
+  void syncIndexFile(StoreContext context, long startPosition) {
+    // Not a cached descriptor, which an interrupt would close for ActiveSegment too.
+    try (FileChannel file =
+        context.disk().openFile(getIndexPath(startPosition), StandardOpenOption.WRITE)) {
+      file.force(false);
+      context.disk().syncDirectory(path);
+    } catch (IOException expected) {
+      // The log must still be served. The next check that finds the damage tries again.
+    }
   }
 
   /** Sets whether each recovery checks all records of the segment. */

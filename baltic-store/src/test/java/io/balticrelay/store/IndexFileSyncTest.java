@@ -1,0 +1,135 @@
+package io.balticrelay.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A power loss changes no offset once the store has found a segment damaged or unreadable. */
+class IndexFileSyncTest {
+  private static final int MESSAGE_COUNT = 20;
+  private static final int SMALL_SEGMENT_BYTES = 2000;
+  private static final int LARGE_SEGMENT_BYTES = 1 << 20;
+
+  private final List<TestMessage> feed =
+      TestMessage.createTimedFeed(TestMessage.BOB, MESSAGE_COUNT);
+
+  @TempDir Path directory;
+  private TestStore store;
+  private Path segment;
+  private long expectedPrefixHash;
+
+  @AfterEach
+  void closeStore() throws IOException {
+    store.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {SMALL_SEGMENT_BYTES, LARGE_SEGMENT_BYTES})
+  void keepsOffsetsAfterStartWithTruncatedSegment(int segmentBytes) throws IOException {
+    createLog(segmentBytes);
+    truncateFile(segment, Files.size(segment) / 2);
+    store.openStore();
+    assertOffsetsUnchanged();
+
+    simulatePowerLoss();
+
+    assertOffsetsUnchanged();
+    store.appendChain(feed);
+    assertThat(store.syncStore()).isNull();
+    store.assertDelivered(feed);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {SMALL_SEGMENT_BYTES, LARGE_SEGMENT_BYTES})
+  void keepsOffsetsAfterCheckFindsOverwrittenSegment(int segmentBytes) throws IOException {
+    createLog(segmentBytes);
+    Files.write(segment, new byte[(int) Files.size(segment)]);
+    store.openStore();
+    assertOffsetsUnchanged();
+    store.advanceTime(60);
+    assertThat(store.damageCount).isPositive();
+
+    simulatePowerLoss();
+
+    assertOffsetsUnchanged();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {SMALL_SEGMENT_BYTES, LARGE_SEGMENT_BYTES})
+  void keepsOffsetsAfterCheckFindsUnreadableSegment(int segmentBytes) throws IOException {
+    createLog(segmentBytes);
+    store.openStore();
+    assertOffsetsUnchanged();
+    store.disk.unreadableFile = segment;
+    store.disk.unreadablePosition = Files.size(segment) / 2;
+    store.advanceTime(60);
+    assertThat(store.damageCount).isPositive();
+
+    simulatePowerLoss();
+
+    assertOffsetsUnchanged();
+  }
+
+  @Test
+  void keepsOffsetsAfterStartWithUnreadableSegment() throws IOException {
+    createLog(LARGE_SEGMENT_BYTES);
+    store.disk.unreadableFile = segment;
+    store.openStore();
+    assertOffsetsUnchanged();
+
+    simulatePowerLoss();
+
+    assertOffsetsUnchanged();
+  }
+
+  @Test
+  void opensTruncatedLogWhileSyncOfIndexFileFails() throws IOException {
+    createLog(LARGE_SEGMENT_BYTES);
+    truncateFile(segment, Files.size(segment) / 2);
+    store.disk.unsyncableDirectory = store.getLogDirectory();
+    store.openStore();
+
+    assertOffsetsUnchanged();
+  }
+
+  /** Leaves a closed store without a checkpoint, as a process crash does. */
+  private void createLog(int segmentBytes) throws IOException {
+    store = new TestStore(directory.resolve("store"), segmentBytes);
+    store.appendSingly(feed);
+    expectedPrefixHash = store.getReader().getPrefixHash(MESSAGE_COUNT);
+    segment = store.listSegments().getSegmentPath(0);
+    store.close();
+    store.deleteFiles(Checkpoint.FILE_NAME);
+  }
+
+  /** Restarts without the unsynced bytes of the index files. */
+  private void simulatePowerLoss() throws IOException {
+    store.close();
+    store.deleteFiles(Checkpoint.FILE_NAME);
+    for (Path index : TestStore.listFiles(store.directory, ".*\\.index")) {
+      truncateFile(index, store.disk.syncedSizes.getOrDefault(index, 0L));
+    }
+    store.openStore();
+  }
+
+  private void assertOffsetsUnchanged() {
+    assertThat(store.getReader().getMessageCount()).isEqualTo(MESSAGE_COUNT);
+    assertThat(store.getReader().getPrefixHash(MESSAGE_COUNT)).isEqualTo(expectedPrefixHash);
+  }
+
+  private static void truncateFile(Path path, long fileBytes) throws IOException {
+    try (FileChannel file = FileChannel.open(path, StandardOpenOption.WRITE)) {
+      file.truncate(fileBytes);
+    }
+  }
+}
