@@ -36,7 +36,6 @@ def run_forked_author_forgets_saved(lab: Lab) -> str:
     start_connected(nodes)
     for node in nodes:
         wait_for_count(node, CHANNEL, 2)
-    author.command_prefix = [*author.command_prefix, "sh", "-c", 'exec "$@" --offline', "sh"]
     results = []
     for index in range(POST_COUNT):
         wait_for_condition(lambda: get_progress(author, CHANNEL)["unsavedCount"] == 0, "earlier posts are unsaved")
@@ -44,7 +43,7 @@ def run_forked_author_forgets_saved(lab: Lab) -> str:
         message_id = post_text(author, CHANNEL, f"post{index}")
         time.sleep(KILL_DELAY_S)
         author.kill_process()
-        author.start_process()
+        author.start_process(offline=True)
         time.sleep(3)  # The log opens.
         reply = json.loads(author.call_api("GET", f"{get_channel_path(CHANNEL)}/messages/{message_id}").body)
         results.append((reply["state"], len(reply["holders"]), get_progress(author, CHANNEL)["unsavedCount"]))
