@@ -58,29 +58,18 @@ class DashboardHistoryIT extends DashboardFixture {
     return reader;
   }
 
-  private void scrollList(String topExpression) {
-    browser.executeScript(
-        "arguments[0].scrollTop = " + topExpression, page.findElement("messages"));
-  }
-
-  private void leaveLiveView() {
-    waitUntil(
-        "the view is not live",
-        () -> {
-          scrollList("0");
-          return page.findElement("newest-button").isDisplayed();
-        });
-  }
-
   @Test
   void aCatchUpKeepsTheMessagesThatAreBeingRead() throws Exception {
     Node reader = startReaderWithMessages(120);
+    // With a link, the contact publishes its posts before the reader returns.
+    fleet.startFollower("laptop1", contact);
     reader.client().sendRequest("POST", "/v1/disconnect");
     openDashboard("phone");
     waitForListedText("line 119");
-    leaveLiveView();
+    page.leaveLiveView();
 
     postLines(contact, 120, 320);
+    contact.client().awaitMessages(CHANNEL, 320);
     reader.client().sendRequest("POST", "/v1/connect");
 
     waitForListedText("line 319");
@@ -92,11 +81,11 @@ class DashboardHistoryIT extends DashboardFixture {
     Node reader = startReaderWithMessages(60);
     openDashboard("phone");
     waitForListedText("line 59");
-    leaveLiveView();
+    page.leaveLiveView();
     postLines(contact, 60, 180);
     reader.client().awaitMessages(CHANNEL, 180);
 
-    scrollList("arguments[0].scrollHeight");
+    page.scrollList("arguments[0].scrollHeight");
 
     waitForListedText("line 179");
     assertThat(page.getListedTexts()).containsSequence(createTexts(59, 180));

@@ -36,6 +36,20 @@ record DashboardPage(RemoteWebDriver browser) {
     return ((List<?>) texts).stream().map(Object::toString).toList();
   }
 
+  void scrollList(String topExpression) {
+    browser.executeScript("arguments[0].scrollTop = " + topExpression, findElement("messages"));
+  }
+
+  /** Keeps scrolling, as a wheel does: a live view that renders in the same frame undoes a step. */
+  void leaveLiveView() {
+    waitUntil(
+        "the view is not live",
+        () -> {
+          scrollList("0");
+          return findElement("newest-button").isDisplayed();
+        });
+  }
+
   /** Passes the page's requests through the body of an async function of send, path and options. */
   void interceptRequests(String functionBody) {
     browser.executeScript(

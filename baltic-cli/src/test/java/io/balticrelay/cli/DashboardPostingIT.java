@@ -95,6 +95,8 @@ class DashboardPostingIT extends DashboardFixture {
     page.selectChannel(CHANNEL);
     page.submitPost("later");
     waitForText(browser, "messages", "not yet saved");
+    waitUntil(
+        "the reply to the post", () -> !page.findElement("messages").getText().contains("sending"));
 
     assertThat(other.client().sendRequest("GET", "/v1/posts").body()).containsOnlyOnce("payload");
     assertThat(page.getListedTexts()).containsExactly("later");

@@ -62,6 +62,8 @@ class DashboardStateIT extends DashboardFixture {
     waitForText(browser, "state", "offline");
     findElement("post-text").sendKeys("gate 5", Keys.ENTER);
     waitForText(browser, "messages", "not yet saved: this device is offline");
+    waitUntil(
+        "the reply to the post", () -> !findElement("messages").getText().contains("sending"));
     assertThat(countElements("#messages li")).isEqualTo(2);
   }
 
@@ -104,6 +106,7 @@ class DashboardStateIT extends DashboardFixture {
   void keepsTheChosenChannelAndItsDraft() {
     findElement("follow-name").sendKeys("yard", Keys.ENTER);
     waitForText(browser, "channel-name", "yard");
+    waitForText(browser, "channels", "yard");
     findElement("post-text").sendKeys("for the yard");
 
     browser.navigate().refresh();

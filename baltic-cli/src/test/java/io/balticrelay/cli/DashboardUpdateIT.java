@@ -37,8 +37,7 @@ class DashboardUpdateIT extends DashboardFixture {
     waitForText(browser, "messages", "line-69 ");
     assertThat(isAtEnd()).isTrue();
 
-    browser.executeScript("arguments[0].scrollTop = 0", findElement("messages"));
-    waitUntil("the view is not live", () -> findElement("newest-button").isDisplayed());
+    new DashboardPage(browser).leaveLiveView();
     postLines(70, 80, 0);
     waitForText(browser, "unsaved-total", "80");
     assertThat(isAtEnd()).isFalse();
@@ -145,7 +144,7 @@ class DashboardUpdateIT extends DashboardFixture {
 
     fleet.runSuccessfully("channel", "add-member", channel, phone.id(), "--data", "contact");
     waitForText(browser, "messages", "the review is at ten");
-    assertThat(findElement("channel-problem").isDisplayed()).isFalse();
+    waitUntil("no problem is shown", () -> !findElement("channel-problem").isDisplayed());
     browser.manage().window().setSize(new Dimension(390, 1500));
     saveScreenshot("phone");
     assertThat(browser.executeScript("return document.body.scrollWidth <= innerWidth"))
