@@ -60,7 +60,9 @@ final class BatchRead extends ApplicationFuture<List<Message>> {
       function.isRetrieved = true;
     }
     OfferedMessages messages = offeredMessages;
-    return messages == null || isBatchTaken() || Thread.currentThread().equals(completingThread)
+    boolean isReceivingCallback =
+        Thread.currentThread().equals(completingThread) && !state.hasSkippedConsumer();
+    return messages == null || isBatchTaken() || isReceivingCallback
         ? null
         : messages.repeatOffer();
   }

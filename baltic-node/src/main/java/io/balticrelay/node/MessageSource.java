@@ -15,7 +15,7 @@ interface MessageSource {
   static BalticException createMismatchException(String cause) {
     return new BalticException(
         Reason.OFFSET_MISMATCH,
-        cause + "; read again from offset 0 and skip the ids that you have processed");
+        cause + "; read again from offset 0 and skip the processed messages by channel and id");
   }
 
   static BalticException createPrunedException(Cursor cursor, Cursor resumeCursor) {

@@ -31,6 +31,9 @@ final class StageState {
 
   private volatile boolean hasStarted;
 
+  /** Whether a later read has replaced this consumer, whose callback then does not run. */
+  private volatile boolean isSkipped;
+
   /** Null until the stage exists, which may be after its callback has run. */
   private volatile @Nullable WeakReference<Future<?>> stage;
 
@@ -84,6 +87,31 @@ final class StageState {
     }
   }
 
+  /** Skips each dependent consumer that has not started, and whose wait has ended. */
+  void skipAbandonedConsumers() {
+    for (StageState child : children) {
+      if (child.hasParentInput && child.kind == Kind.CONSUMER) {
+        child.skipIfAbandoned();
+      } else if (child.hasParentInput) {
+        child.skipAbandonedConsumers();
+      }
+    }
+  }
+
+  private synchronized void skipIfAbandoned() {
+    isSkipped = !hasStarted && isAbandoned();
+  }
+
+  /** Returns false if this consumer is skipped. Otherwise it can no longer be. */
+  synchronized boolean startConsumer() {
+    hasStarted = !isSkipped;
+    return hasStarted;
+  }
+
+  boolean hasSkippedConsumer() {
+    return isSkipped || children.stream().anyMatch(StageState::hasSkippedConsumer);
+  }
+
   <U> U runCallback(boolean isParentResult, Supplier<U> callback) {
     hasParentInput = hasParentInput || isParentResult;
     hasStarted = true;
@@ -108,7 +136,7 @@ final class StageState {
 
   private boolean hasReceiver() {
     if (kind == Kind.CONSUMER) {
-      return hasStarted || !isEnded;
+      return hasStarted || !(isEnded || isSkipped);
     }
     return !isEnded
         && (isRetrieved
@@ -117,6 +145,7 @@ final class StageState {
 
   private boolean isAbandoned() {
     return isEnded
+        || isSkipped
         || isTimedOut
         || children.stream().anyMatch(child -> !child.hasParentInput || child.isAbandoned());
   }

@@ -142,6 +142,10 @@ public final class Subscription implements AutoCloseable {
       return ProtocolCalls.createFailedFuture(closeReason);
     }
     if (request != null) {
+      if (!request.isDone() && (!acceptsEmptyBatch || this.acceptsEmptyBatch)) {
+        // Before isDone is read, so that a consumer is either skipped or has taken the batch.
+        request.getStageState().skipAbandonedConsumers();
+      }
       boolean isDone = request.isDone();
       MessageSource.Batch batch = offeredBatch;
       boolean hasBatch = isDone && batch != null && request.hasOfferedResult();

@@ -81,13 +81,16 @@ class TaggedFuture<T> extends CompletableFuture<T> {
     Objects.requireNonNull(action);
     return state == null
         ? action
-        : (T value) ->
+        : (T value) -> {
+          if (state.startConsumer()) {
             state.runCallback(
                 isOwnResult(value),
                 () -> {
                   action.accept(value);
                   return value;
                 });
+          }
+        };
   }
 
   @Override

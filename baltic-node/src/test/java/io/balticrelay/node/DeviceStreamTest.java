@@ -140,6 +140,8 @@ class DeviceStreamTest {
     BalticNode node = startNode();
 
     assertRefused(node.subscribeAll(cursor).readNext(), Reason.OFFSET_MISMATCH);
+    assertThatThrownBy(() -> node.subscribeAll(cursor).readNext().join())
+        .hasMessageContaining("by channel and id");
     assertThat(decodePayloads(readAll(node, Cursor.START))).containsExactly("7", "8", "9");
     assertRefused(node.subscribeAll(cursor).readNext(), Reason.OFFSET_MISMATCH);
   }

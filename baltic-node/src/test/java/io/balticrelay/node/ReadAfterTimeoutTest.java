@@ -78,6 +78,51 @@ class ReadAfterTimeoutTest {
     assertThat(readTexts()).containsExactly("second");
   }
 
+  private CompletableFuture<Void> consumeTexts(String chain, List<String> texts) {
+    CompletableFuture<List<Message>> read = subscription.readNext();
+    return switch (chain) {
+      case "decoded" -> read.thenApply(batch -> decodePayloads(batch)).thenAccept(texts::addAll);
+      case "handled" ->
+          read.thenAccept(batch -> texts.addAll(decodePayloads(batch)))
+              .exceptionally(failure -> null);
+      default -> read.thenAccept(batch -> texts.addAll(decodePayloads(batch)));
+    };
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"direct", "decoded", "handled"})
+  void onlyTheConsumerOfTheLastPollGetsTheBatch(String chain) {
+    List<String> earlierTexts = new ArrayList<>();
+    List<String> lastTexts = new ArrayList<>();
+    CompletableFuture<Void> earlierPoll = consumeTexts(chain, earlierTexts);
+    assertTimesOut(earlierPoll);
+    CompletableFuture<Void> lastPoll = consumeTexts(chain, lastTexts);
+    assertTimesOut(lastPoll);
+    saveText("first");
+    waitUntil(() -> earlierPoll.isDone() && lastPoll.isDone());
+    saveText("second");
+
+    assertThat(earlierTexts).isEmpty();
+    assertThat(lastTexts).containsExactly("first");
+    assertThat(readTexts()).containsExactly("second");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"direct", "decoded", "handled"})
+  void aSkippedConsumerTakesNoBatch(String chain) {
+    List<String> texts = new ArrayList<>();
+    CompletableFuture<Void> loop =
+        consumeTexts(chain, texts).thenCompose(unused -> consumeTexts(chain, texts));
+    assertTimesOut(loop);
+    assertThat(subscription.readNext()).isSameAs(firstRead);
+    saveText("first");
+    awaitResult(loop);
+    saveText("second");
+
+    assertThat(texts).containsExactly("first");
+    assertThat(readTexts()).containsExactly("second");
+  }
+
   @Test
   void aBatchThatIsAccessedThroughAnyOfIsNotRepeated() {
     CompletableFuture<List<Message>> relay = relayRead(firstRead);
