@@ -578,6 +578,9 @@ public final class ChannelReader {
       } catch (IOException e) {
         if (log == logSupplier.get().getOpenLog()) {
           throw context.reportFailure("read messages", logSupplier.get().getDirectory(), e);
+        } else if (log.isIndexDamaged() && e instanceof IndexDamagedException) {
+          // The rebuild has ended, so the read is repeated, but the damage is still a disk fault.
+          context.reportFailure("read messages", logSupplier.get().getDirectory(), e);
         }
       }
     }

@@ -78,6 +78,25 @@ class FaultIsolationTest {
   }
 
   @Test
+  void reportsIndexDamageIfTheRebuildEndsBeforeTheRead() throws IOException {
+    store.appendSingly(feed);
+    store.restartStore();
+    store.getLog();
+    for (Path run : TestStore.listFiles(store.directory, ".*run")) {
+      TestStore.flipByte(run, 10);
+    }
+    store.protocolTaskListener =
+        () -> {
+          store.protocolTaskListener = () -> {};
+          store.runTasks();
+        };
+
+    store.assertDelivered(feed);
+
+    assertThat(store.failures).anyMatch(ChannelReader::isIndexDamage);
+  }
+
+  @Test
   void rebuildsIndexAtOpeningInBackground() throws IOException {
     store.appendSingly(feed);
     store.rebuildIndex();

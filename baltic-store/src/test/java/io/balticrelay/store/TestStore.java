@@ -32,6 +32,7 @@ final class TestStore implements Closeable {
   private final StoreLimits limits;
   final List<StoreException> failures = new ArrayList<>();
   MigrationListener migrationListener = (doneBytes, totalBytes) -> {};
+  Runnable protocolTaskListener = () -> {};
   DiskStore store;
   int damageCount;
   int deliveryCount;
@@ -90,6 +91,7 @@ final class TestStore implements Closeable {
           task.run();
           protocolSyncCount += disk.syncCount - previousCount;
         });
+    protocolTaskListener.run();
   }
 
   /** Closes without a sync and opens again, as after a process crash. */
