@@ -19,13 +19,16 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
-from nat_network import Host, NatType, Network, run_in_namespace
+from nat_network import Host, NatType, Network, read_flows, run_in_namespace
 
 LAUNCHER = str(Path(__file__).resolve().parent.parent / "baltic")
 UNSHARE = ["unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]
 UDP_PORT = 7400
 TIMEOUT_S = 60.0
 PUNCH_TIMEOUT_S = 600.0  # An idle link is punched after 300 s, and a failure is retried.
+PUNCH_PROBE_COUNT = 448
+PUNCH_SOCKET_COUNT = 384
+FIRST_MAPPED_PORT = 1024
 POLL_INTERVAL_S = 0.5
 EXIT_UNSUPPORTED = 77
 PATH_NAMES = {True: "relayed", False: "direct", None: "direct or relayed"}
@@ -127,6 +130,33 @@ def check_links(nodes: dict[str, Node]) -> None:
     check_link(nodes["symmetric1"], nodes["symmetric2"], "relayed", is_relayed=True)
 
 
+def check_punch(cone: Node, symmetric: Node) -> None:
+    """Requires a direct path, unless the symmetric NAT has mapped no socket of a complete punch to a probed port.
+
+    The kernel selects those ports at random, so 7% of correct punches have no match.
+    """
+    matched_ports: set[int] = set()
+    has_complete_punch = False
+
+    def sample_punch() -> bool:
+        """Records the NATs' recent flows, and returns whether the link is direct."""
+        nonlocal has_complete_punch
+        probes, mappings = read_flows(cone.host, symmetric.host), read_flows(symmetric.host, cone.host)
+        probed_ports = {port for cone_port, port in probes if cone_port == UDP_PORT and port >= FIRST_MAPPED_PORT}
+        mapped_ports = {port for port, cone_port in mappings if cone_port == UDP_PORT}
+        matched_ports.update(probed_ports & mapped_ports)
+        has_complete_punch |= len(probed_ports) >= PUNCH_PROBE_COUNT and len(mapped_ports) >= PUNCH_SOCKET_COUNT
+        return cone.has_link(symmetric, is_relayed=False)
+
+    description = f"the link of {cone.host.name} and {symmetric.host.name} moves to a direct path"
+    try:
+        wait_until(description, sample_punch, PUNCH_TIMEOUT_S)
+    except CheckError as error:
+        if matched_ports or not has_complete_punch or not cone.has_link(symmetric, is_relayed=None):
+            raise CheckError(f"{error}; {has_complete_punch=}, {matched_ports=}") from error
+        print("ok: the link stays relayed, because no probe of a complete punch has matched a mapped port", flush=True)
+
+
 def check_lan(network: Network, directory: Path) -> None:
     """Two nodes without any contact must find each other, and announce nothing that identifies them."""
     first, second = (Node(host, directory) for host in network.add_lan_pair("lan1", "lan2"))
@@ -160,11 +190,7 @@ def run_checks(directory: Path) -> None:
         for node in nodes.values():
             check_nat_type(node)
         check_links(nodes)
-        wait_until(
-            "the link of cone1 and symmetric1 moves to a direct path",
-            lambda: nodes["cone1"].has_link(nodes["symmetric1"], is_relayed=False),
-            PUNCH_TIMEOUT_S,
-        )
+        check_punch(nodes["cone1"], nodes["symmetric1"])
 
         print("rebinding cone1 and symmetric1", flush=True)
         network.rebind_host(nodes["cone1"].host)

@@ -5,6 +5,7 @@ The caller must be in network and mount namespaces of its own; nothing here is r
 
 from __future__ import annotations
 
+import re
 import subprocess
 from dataclasses import dataclass
 from typing import Literal
@@ -23,6 +24,17 @@ table ip nat {
   chain postrouting { type nat hook postrouting priority 100; oifname "wan" masquerade %s; }
   chain input { type filter hook input priority 0; iifname "wan" drop; }
   chain forward { type filter hook forward priority 0; iifname "wan" ct state != established drop; }
+}
+"""
+
+# Records each UDP flow that arrives from the Internet, before the NAT translates or drops it. A record expires
+# before the next punch of a link can start.
+RECORDER_RULES = """
+table ip recorder {
+  set flows { type ipv4_addr . inet_service . inet_service; flags dynamic, timeout; timeout 8s; size 65535; }
+  chain prerouting {
+    type filter hook prerouting priority -150; iifname "wan" add @flows { ip saddr . udp sport . udp dport };
+  }
 }
 """
 
@@ -53,6 +65,13 @@ def run_in_namespace(namespace: str, *command: str, input_text: str | None = Non
     ).stdout
 
 
+def read_flows(source: Host, target: Host) -> set[tuple[int, int]]:
+    """Returns the public source and destination ports of the recent UDP flows from source to the NAT of target."""
+    listing = run_in_namespace(target.router, "nft", "-n", "list", "set", "ip", "recorder", "flows")
+    flows = re.findall(rf"{re.escape(source.public_address)} \. (\d+) \. (\d+)", listing)
+    return {(int(source_port), int(target_port)) for source_port, target_port in flows}
+
+
 class Network:
     def __init__(self) -> None:
         self._address_count = 0
@@ -74,7 +93,7 @@ class Network:
         run_ip(f"-n {name} route add default via {PRIVATE_GATEWAY}")
         run_in_namespace(host.router, "tee", "/proc/sys/net/ipv4/ip_forward", input_text="1")
         port_policy = "fully-random" if nat_type == "symmetric" else ""
-        run_in_namespace(host.router, "nft", "-f", "-", input_text=ROUTER_RULES % port_policy)
+        run_in_namespace(host.router, "nft", "-f", "-", input_text=ROUTER_RULES % port_policy + RECORDER_RULES)
         return host
 
     def add_lan_pair(self, first_name: str, second_name: str) -> list[Host]:
