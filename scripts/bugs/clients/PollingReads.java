@@ -54,6 +54,18 @@ public final class PollingReads {
                 .exceptionally(failure -> null)
                 .orTimeout(timeoutMillis, MILLISECONDS)
                 .join();
+        case "accept-either" ->
+            subscription
+                .readNext()
+                .acceptEither(
+                    new CompletableFuture<>(),
+                    messages -> sequences.addAll(decodeMessages(messages)))
+                .get(timeoutMillis, MILLISECONDS);
+        case "when-complete" ->
+            subscription
+                .readNext()
+                .whenComplete((messages, failure) -> sequences.addAll(decodeMessages(messages)))
+                .get(timeoutMillis, MILLISECONDS);
         case "composed-function" ->
             sequences.addAll(
                 CompletableFuture.completedFuture(subscription)
