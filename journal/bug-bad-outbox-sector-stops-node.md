@@ -17,3 +17,5 @@
   hot backups and the erasure of pruned payloads, and was not built.
 - **Why no mode that only serves.** Pruning, the watermark, releases and the unsaved counts each take an empty outbox as proof that all own posts
   are saved or lost. A missed guard in one of them would lose data, which the refusal does not. docs/operations.md has the manual remedy.
+- **Smaller changes, rejected by reading.** Emptying `outbox` at a clean stop helps neither after a kill nor for `state`. Retries at the start
+  help only with a transient error, which a second start already survives.

@@ -17,4 +17,4 @@ The fixer of order, a model, found it in random history 1000000004577, with a re
 Without the condition on the outbox, a device that had never posted waited for rebuilds, and `IndexRebuildTest` failed.
 
 **Left open.** The loss of both `state` and `outbox` is not detected. A log that also fails to open at that post is omitted, as in that history. Waiting for it would let one bad file stop all posts.
-`LostPostTest.postAfterLossOfStateFollowsAnUnreadableChannel` is expected to fail.
+[A later fix](bug-lost-state-unopened-log-post-order.md) covers a short read error.

@@ -113,6 +113,7 @@ public final class Publisher {
     }
     if (!hasUnopenedDrafts) {
       recordUnopenedDrafts();
+      unreadHeads.awaitUnopenedLogs(order::hasChannel);
       hasUnopenedDrafts = true;
     }
     long timestampMillis = MessageHeader.clampTimestamp(context.getWallTimeMillis());
@@ -212,6 +213,11 @@ public final class Publisher {
         .filter(head -> !heads.contains(head))
         .forEach(heads::add);
     return heads;
+  }
+
+  /** Returns the channels whose logs have failed to open, and whose heads the drafts wait for. */
+  public List<ChannelId> getAwaitedChannels() {
+    return unreadHeads.getAwaitedChannels();
   }
 
   /** Returns whether a draft in {@code channel} waits to read the head of another channel. */
@@ -460,6 +466,7 @@ public final class Publisher {
     unrecoveredWriters.add(writer);
     auditor.addDependencies(writer.getChannel().getId(), writer.getDrafts());
     invalidateFrontier(writer);
+    unreadHeads.onLogOpened(writer);
   }
 
   /** Stores the frontier, for which no later process opens the log. */

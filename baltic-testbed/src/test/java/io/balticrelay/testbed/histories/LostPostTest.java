@@ -135,17 +135,61 @@ class LostPostTest {
 
   @Test
   void offlinePostAfterLossOfStateFollowsAnUnfollowedChannel() throws IOException {
-    assertDependencyAfterLossOfState(false);
+    assertDependencyAfterLossOfState(false, () -> {});
   }
 
   @Test
-  @ExpectedFailure("without state, only the unreadable log knows the earlier post")
   void postAfterLossOfStateFollowsAnUnreadableChannel() throws IOException {
-    assertDependencyAfterLossOfState(true);
+    assertDependencyAfterLossOfState(true, () -> {});
   }
 
-  private void assertDependencyAfterLossOfState(boolean isLogUnreadable) throws IOException {
+  @Test
+  void postAfterLossOfStateWaitsForAnUnreadableChannelOnceOnline() throws IOException {
+    assertDependencyAfterLossOfState(
+        true,
+        () -> {
+          world.runFor(60_000);
+          author.bringOnline();
+          world.runFor(8_000);
+        });
+  }
+
+  @Test
+  void postAfterLossOfStateIsSavedWhileAnotherChannelStaysUnreadable() throws IOException {
+    ModelPost successor = postAfterLossOfState(new ModelChannel("jobs", null), true);
+    author.bringOnline();
+    world.runFor(30_000);
+
+    assertThat(successor.savedMillis).isNotEqualTo(ModelPost.NEVER);
+  }
+
+  @Test
+  @ExpectedFailure(
+      "without state, only the log knows the earlier post, and drafts wait 10 s for it")
+  void postAfterLossOfStateFollowsAChannelWithALongReadError() throws IOException {
+    assertDependencyAfterLossOfState(
+        true,
+        () -> {
+          author.bringOnline();
+          world.runFor(60_000);
+        });
+  }
+
+  private void assertDependencyAfterLossOfState(boolean isLogUnreadable, Runnable readErrorTask)
+      throws IOException {
     ModelChannel jobs = new ModelChannel("jobs", null);
+    ModelPost successor = postAfterLossOfState(jobs, isLogUnreadable);
+    readErrorTask.run();
+    author.isUnreadable = path -> false;
+    author.bringOnline();
+    world.runFor(30_000);
+
+    assertDependency(successor, jobs);
+  }
+
+  /** Saves a post in {@code jobs}, and returns an offline post in chat of the next process. */
+  private ModelPost postAfterLossOfState(ModelChannel jobs, boolean isLogUnreadable)
+      throws IOException {
     followChannel(jobs);
     world.awaitResult(author.getNode().awaitSaved(jobs.name, postMessage(jobs).id));
     author.application.unfollowChannel(jobs);
@@ -155,12 +199,7 @@ class LostPostTest {
     String directoryName = "channel-" + ChannelId.fromName(jobs.name);
     author.isUnreadable = path -> isLogUnreadable && path.getParent().endsWith(directoryName);
     author.startProcess(true);
-    ModelPost successor = postMessage(chat);
-    author.isUnreadable = path -> false;
-    author.bringOnline();
-    world.runFor(30_000);
-
-    assertDependency(successor, jobs);
+    return postMessage(chat);
   }
 
   private void assertDependency(ModelPost successor, ModelChannel jobs) throws IOException {
