@@ -152,7 +152,7 @@ final class KeyRing {
   }
 
   /** Returns {@code startIds} and all ids to which {@code edges} lead from them. */
-  private static Set<ByteString> findReachableIds(
+  static Set<ByteString> findReachableIds(
       Collection<ByteString> startIds, Map<ByteString, List<ByteString>> edges) {
     Set<ByteString> reachedIds = new LinkedHashSet<>(startIds);
     Deque<ByteString> pendingIds = new ArrayDeque<>(reachedIds);

@@ -335,7 +335,10 @@ final class PrivateChannels implements PrivacyPolicy, AutoCloseable {
   @Override
   public boolean areKeysShared(ChannelId channel, StatementSet statements, Set<MemberId> holders) {
     try {
-      return !isPrivate(channel) || openChannel(channel, statements).areKeysShared(holders);
+      return isPrivate(channel)
+          ? openChannel(channel, statements).areKeysShared(holders)
+          : UndecryptedGrants.areKeysShared(
+              self, statements, holders, engine.revocations::isRevoked);
     } catch (StoreException e) {
       engine.storeMonitor.recordFailure(e);
       return false;
