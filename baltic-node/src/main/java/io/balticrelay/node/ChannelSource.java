@@ -16,6 +16,7 @@ final class ChannelSource implements MessageSource {
   private final MessageFactory messageFactory;
   private final ServedOffsets servedOffsets;
   private final Consumer<ChannelReader> startCheck;
+  private final StreamStart streamStart;
 
   /** The offset that has passed the start check, or -1. Its cursor has no prefix hash. */
   private long startOffset = -1;
@@ -34,7 +35,9 @@ final class ChannelSource implements MessageSource {
       Supplier<ChannelReader> readerSupplier,
       MessageFactory messageFactory,
       ServedOffsets servedOffsets,
-      Consumer<ChannelReader> startCheck) {
+      Consumer<ChannelReader> startCheck,
+      StreamStart streamStart) {
+    this.streamStart = streamStart;
     this.name = name;
     this.readerSupplier = readerSupplier;
     this.messageFactory = messageFactory;
@@ -59,7 +62,8 @@ final class ChannelSource implements MessageSource {
     List<Message> messages = new ArrayList<>();
     Cursor end = cursor;
     boolean hadMore;
-    historyEnd = cursor.offset() == 0 ? reader.getMessageCount() : historyEnd;
+    boolean isAtStart = cursor.offset() == 0 && streamStart.beginRead();
+    historyEnd = isAtStart ? reader.getMessageCount() : historyEnd;
     try {
       long afterOffset = Math.max(cursor.offset(), reader.getFloorOffset());
       if (startOffset < 0) {
@@ -81,7 +85,7 @@ final class ChannelSource implements MessageSource {
         Cursor resumeCursor = new Cursor(afterOffset, reader.getPrefixHash(afterOffset));
         boolean isOldLeadingGap =
             isGapNext && afterOffset <= historyEnd && reader.isLeadingGap(afterOffset);
-        if (cursor.offset() > 0 && !isOldLeadingGap) {
+        if (!isAtStart && !isOldLeadingGap) {
           throw MessageSource.createPrunedException(cursor, resumeCursor);
         }
         return new Batch(messages, resumeCursor, Remainder.AVAILABLE);

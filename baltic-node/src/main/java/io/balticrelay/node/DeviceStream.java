@@ -66,12 +66,12 @@ final class DeviceStream {
   }
 
   /** Returns the source of one subscription. */
-  MessageSource createSource() {
+  MessageSource createSource(StreamStart streamStart) {
     ReaderState state = new ReaderState();
     return (cursor, maxCount, maxPayloadBytes) -> {
       try {
         Selection selection = useLog((log, names) -> selectRecords(log, names, cursor, maxCount));
-        state.isAtStart |= cursor.offset() == 0;
+        state.isAtStart = (state.isAtStart || cursor.offset() == 0) && streamStart.beginRead();
         if (state.isAtStart) {
           state.startPrunedCount = countPrunedMessages(selection);
           state.historyEnds = streams.getLastOffsets(selection.names().keySet());

@@ -212,7 +212,9 @@ final class NodeEngine {
             followedChannels,
             deviceStream,
             messageFactory,
-            servedOffsets);
+            servedOffsets,
+            incompleteChannels,
+            scheduler::getWallTimeMillis);
     contactResolver =
         new ContactResolver(
             configuredContacts, protocol.getMembership(), scheduler, runtime.getDiskExecutor());

@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,8 @@ final class Subscriptions {
   private final Map<ChannelId, Set<Subscription>> byChannel = new ConcurrentHashMap<>();
   private final Set<Subscription> deviceSubscriptions = ConcurrentHashMap.newKeySet();
   private final AtomicBoolean isMergeScheduled = new AtomicBoolean();
+  private final IncompleteChannels incompleteChannels;
+  private final LongSupplier wallClock;
   private volatile boolean isClosed;
 
   Subscriptions(
@@ -36,7 +39,11 @@ final class Subscriptions {
       FollowedChannels followedChannels,
       DeviceStream deviceStream,
       MessageFactory messageFactory,
-      ServedOffsets servedOffsets) {
+      ServedOffsets servedOffsets,
+      IncompleteChannels incompleteChannels,
+      LongSupplier wallClock) {
+    this.incompleteChannels = incompleteChannels;
+    this.wallClock = wallClock;
     this.servedOffsets = servedOffsets;
     this.store = store;
     this.diskReads = diskReads;
@@ -48,7 +55,13 @@ final class Subscriptions {
 
   Subscription subscribeAll(Cursor cursor) {
     checkOffset(cursor.offset());
-    return openSubscription(deviceSubscriptions, deviceStream.createSource(), cursor);
+    StreamStart start =
+        new StreamStart(
+            () ->
+                followedChannels.getNames().keySet().stream()
+                    .anyMatch(incompleteChannels::isCaughtUp),
+            wallClock);
+    return openSubscription(deviceSubscriptions, deviceStream.createSource(start), cursor);
   }
 
   /** Opens a subscription for a reader that was served {@code afterId} at {@code afterOffset}. */
@@ -96,7 +109,12 @@ final class Subscriptions {
     return openSubscription(
         getSubscriptions(channel),
         new ChannelSource(
-            name, () -> store.getReader(channel), messageFactory, servedOffsets, startCheck),
+            name,
+            () -> store.getReader(channel),
+            messageFactory,
+            servedOffsets,
+            startCheck,
+            new StreamStart(() -> incompleteChannels.isCaughtUp(channel), wallClock)),
         start);
   }
 

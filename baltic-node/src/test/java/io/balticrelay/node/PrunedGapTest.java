@@ -1,18 +1,24 @@
 package io.balticrelay.node;
 
+import static io.balticrelay.node.TestDeployment.CHANNEL;
 import static io.balticrelay.node.TestDeployment.awaitResult;
 import static io.balticrelay.node.TestDeployment.decodePayloads;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.balticrelay.node.identity.Authority;
+import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.DeviceClass;
+import io.balticrelay.protocol.message.FeedFloor;
+import io.balticrelay.protocol.message.Hash;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -20,6 +26,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the streams report of messages that peers have pruned. */
@@ -57,6 +64,46 @@ class PrunedGapTest {
     author.storePrunedFloor("jobs", 1);
 
     assertThat(readUntil(startNode()::subscribeAll, cursor, "4")).containsExactly(GAP, "4");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 0", "true, 0", "false, 2", "true, 2"})
+  void reportsFirstGapOnlyToReaderThatHasWaitedSinceCatchUp(boolean isDeviceStream, int dayCount)
+      throws Exception {
+    AtomicLong clockOffsetMillis = new AtomicLong();
+    NodeBuilder builder = deployment.createBuilder("device").setOffline(true).addChannel(CHANNEL);
+    builder.environment =
+        new NodeEnvironment() {
+          @Override
+          long getWallTimeMillis() {
+            return super.getWallTimeMillis() + clockOffsetMillis.get();
+          }
+        };
+    NodeEngine engine = NodeEngine.startNode(builder);
+    try (BalticNode node = new BalticNode(engine)) {
+      ChannelId channel = ChannelId.fromName(CHANNEL);
+      awaitResult(engine.calls.runCall(() -> engine.events.onCaughtUpChanged(channel, true)));
+      Subscription subscription =
+          isDeviceStream ? node.subscribeAll(Cursor.START) : node.subscribe(CHANNEL, Cursor.START);
+      assertThat(awaitResult(subscription.readAvailable())).isEmpty();
+      clockOffsetMillis.set(TimeUnit.DAYS.toMillis(dayCount));
+      FeedFloor floor =
+          new FeedFloor(
+                  Authority.fromSeed(1).deriveDevice(7, DeviceClass.PHONE).getCredential(),
+                  2,
+                  new Hash(1, 2, 3, 4),
+                  1)
+              .withReason(FeedFloor.Reason.PRUNED);
+      awaitResult(engine.calls.runCall(() -> engine.store.openLog(channel).addFloor(floor, true)));
+      awaitResult(engine.calls.runCall(() -> engine.store.syncWrites(channel, failure -> {})));
+      TestDeployment.waitUntil(() -> engine.store.getReader(channel).getMessageCount() > 0);
+
+      if (dayCount == 0) {
+        assertThat(awaitResult(subscription.readAvailable())).isEmpty();
+      } else {
+        TestDeployment.assertRefused(subscription.readNext(), BalticException.Reason.PRUNED);
+      }
+    }
   }
 
   @Test

@@ -108,6 +108,11 @@ public final class TailCommand implements Callable<Integer> {
     }
     // A stream ends normally at pruned messages, and only the next request is refused.
     client.openStream(path + false + position, false).close();
+    if (follows && lastLine == null) {
+      // A new request from the start skips the gap.
+      throw new IOException(
+          "retention has removed messages since this read began; read again from the start");
+    }
     return ExitCodes.SUCCESS;
   }
 
