@@ -134,7 +134,7 @@ final class StatusChecks {
                     + (ChannelNames.isPrivate(channel)
                         ? " Another member must have followed the channel; see 'baltic channel list'."
                             + " A private post also waits for 8 s of connection, and for a carrier's roster."
-                        : "")));
+                        : " A post waits up to 40 s of connection for an earlier post in a private channel.")));
   }
 
   static Optional<Finding> checkUncounted(JsonNode status) {

@@ -99,7 +99,7 @@ public final class NodeContext extends PortContext {
     return links.values();
   }
 
-  boolean hasResponsiveLink() {
+  public boolean hasResponsiveLink() {
     return links.values().stream().anyMatch(link -> !link.getNeighbor().isSuspected());
   }
 

@@ -52,6 +52,9 @@ final class FeedWriter {
   /** The longest wait for the length of another channel's feed, whose draft a post names. */
   private static final int MAX_BOUND_WAIT_MILLIS = 3_000;
 
+  /** The interval at which a blocked post checks for the timeout of a barrier. */
+  private static final int BARRIER_POLL_MILLIS = 1_000;
+
   private final Channel channel;
   private final NodeContext context;
   private final ChannelReplication.Host host;
@@ -60,6 +63,7 @@ final class FeedWriter {
   private final Watermark watermark;
   private final ForkGuard guard;
   private final DraftEncryptor encryptor;
+  private final PrivateDraftBarrier barrier;
   private final SaveTracker saves;
   private final Releases releases;
   private final SavedLengths savedLengths;
@@ -110,6 +114,7 @@ final class FeedWriter {
     this.guard = new ForkGuard(channel, ownFeed, watermark, archives);
     this.sequenceAlarm = context.createAlarm(this::sequencePosts);
     this.encryptor = new DraftEncryptor(channel, host.getStatements(), guard, sequenceAlarm);
+    this.barrier = new PrivateDraftBarrier(channel, drafts, draftIndex);
     this.saves =
         new SaveTracker(
             channel,
@@ -172,6 +177,10 @@ final class FeedWriter {
 
   SaveTracker getSaves() {
     return saves;
+  }
+
+  PrivateDraftBarrier getBarrier() {
+    return barrier;
   }
 
   Releases getReleases() {
@@ -314,6 +323,10 @@ final class FeedWriter {
             });
   }
 
+  void scheduleSequencing() {
+    sequenceAlarm.scheduleWithin(0);
+  }
+
   /** Gives the next drafts their positions, if the own feed is known to be complete. */
   void sequencePosts() {
     raiseWatermark();
@@ -334,9 +347,13 @@ final class FeedWriter {
       sequenceAlarm.scheduleWithin(COALESCING_MILLIS);
       return;
     } else if (encryptor.needsKey(drafts.getFirst())) {
+      barrier.setKeySpread(false);
       encryptor.encryptDrafts(drafts, Math.min(MAX_BATCH_COUNT, drafts.size() - unsyncedCount));
       return;
-    } else if (!encryptor.checkKeySpread()) {
+    }
+    boolean isKeySpread = encryptor.checkKeySpread();
+    barrier.setKeySpread(isKeySpread);
+    if (!isKeySpread) {
       return;
     }
     long waitedMillis = context.getTimeMillis() - lastSequencedMillis;
@@ -379,6 +396,8 @@ final class FeedWriter {
         publisher.onDraftDropped(this);
       }
       saves.addBatches(batches, holders, isPushed);
+      barrier.restartTimeout();
+      publisher.retryBlockedWriters();
       sequenceAlarm.scheduleWithin(0);
     }
   }
@@ -424,6 +443,7 @@ final class FeedWriter {
     List<Dependency> omittedHeads = publisher.getOmittedHeads(channel.getId());
     omittedHeads.removeAll(followedHeads);
     FrontierChain chain = ownFeed.createFrontierChain();
+    List<PrivateDraftBarrier> barriers = publisher.getActiveBarriers(this);
     int maxCount =
         Math.min(Math.min(MAX_BATCH_COUNT, awaitingCount), drafts.size() - unsyncedCount);
     int payloadBytes = 0;
@@ -457,6 +477,10 @@ final class FeedWriter {
           boundDeadlineMillis =
               Math.min(boundDeadlineMillis, context.getTimeMillis() + MAX_BOUND_WAIT_MILLIS);
           sequenceAlarm.scheduleWithin(COALESCING_MILLIS);
+          return;
+        } else if (barriers.stream().anyMatch(other -> other.blocksPost(draft))) {
+          publisher.addBlockedWriter(this);
+          sequenceAlarm.scheduleWithin(BARRIER_POLL_MILLIS);
           return;
         }
         Post following =
@@ -594,6 +618,7 @@ final class FeedWriter {
 
   /** Called once a second. */
   void runMaintenance() {
+    barrier.runMaintenance();
     watermark.flush();
     context.tryStoreOperation(ownFeed::recordUnmergedHeads);
     // A recovered draft may be a head, which its own batch is about to save.

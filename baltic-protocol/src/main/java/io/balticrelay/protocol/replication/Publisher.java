@@ -34,7 +34,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A post gets its timestamp and its dependencies on other channels when it is accepted, and the
  * outbox stores them. A dependency names its predecessor by a tag that is also fixed by then, so no
- * channel waits for another to be sequenced or saved.
+ * channel waits for another to be saved. A post does wait for the key of a private predecessor; see
+ * {@link PrivateDraftBarrier}.
  */
 public final class Publisher {
   /** The other members that must hold a message for it to be saved. */
@@ -54,6 +55,9 @@ public final class Publisher {
 
   /** The writers that may be comparing the own feed for the first time, or fetching it. */
   private final Set<FeedWriter> unrecoveredWriters = new LinkedHashSet<>();
+
+  /** The writers whose next post a {@link PrivateDraftBarrier} has blocked. */
+  private final Set<FeedWriter> blockedWriters = new LinkedHashSet<>();
 
   private List<ChannelId> unrecordedChannels;
 
@@ -203,6 +207,27 @@ public final class Publisher {
     List<FeedWriter> recovering = new ArrayList<>(unrecoveredWriters);
     recovering.removeIf(other -> other == writer || !other.isRecovering());
     return recovering;
+  }
+
+  /** Returns the barriers of other channels that may block a post of {@code writer}. */
+  List<PrivateDraftBarrier> getActiveBarriers(FeedWriter writer) {
+    List<PrivateDraftBarrier> barriers = new ArrayList<>();
+    for (FeedWriter other : writers.values()) {
+      if (other != writer && other.getBarrier().isActive()) {
+        barriers.add(other.getBarrier());
+      }
+    }
+    return barriers;
+  }
+
+  void addBlockedWriter(FeedWriter writer) {
+    blockedWriters.add(writer);
+  }
+
+  /** Retries at once, so that no newly sequenced post is saved before a blocked predecessor. */
+  void retryBlockedWriters() {
+    blockedWriters.forEach(FeedWriter::scheduleSequencing);
+    blockedWriters.clear();
   }
 
   /** Returns the recovered and the evidenced messages that a draft in {@code channel} may omit. */
@@ -473,6 +498,7 @@ public final class Publisher {
   void removeWriter(FeedWriter writer) {
     writers.remove(writer.getChannel().getId());
     unrecoveredWriters.remove(writer);
+    blockedWriters.remove(writer);
     if (staleWriters.remove(writer)) {
       updateFrontier(writer);
     }
