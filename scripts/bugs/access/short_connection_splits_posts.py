@@ -3,13 +3,13 @@
 
 Kind: promise
 Trigger: plain use
-Promise: O2. It is a cost of the documented 8 s that the documentation does not state; the order itself holds.
+Promise: C1, O2
 Got: The device posts offline in a private channel and then in an open one. After 5 s online the open post is `saved`, and the
     private one is still a draft. A caught-up member of both lacks the open post in its device stream for the whole absence
     of 100 s. With 12 s online, and on c5910364, both arrive at once.
 Cause: RosterCheck delays only the private draft. The open post, which depends on it, is published and reported as saved, so
     an application that disconnects at `saved` leaves the readers waiting.
-Fix: Document that an application must stay online until all its posts are saved, or delay the dependent post's `saved` too.
+Fix: PrivateDraftBarrier delays the open post too. If it is still `stored`, the device connects again, and disconnects at `saved`.
 """
 
 import json
@@ -20,7 +20,8 @@ from access_support import add_devices, get_post_state, poll_condition, require_
 from audit_client import create_private_channel, follow_channel, post_text, read_texts, wait_for_condition
 from netlab import IS_CONTROL, Lab, start_connected
 
-CONNECTION_S = 12 if IS_CONTROL else 5
+SAVE_TIMEOUT_S = 12
+CONNECTION_S = SAVE_TIMEOUT_S if IS_CONTROL else 5
 ABSENCE_S = 100
 
 
@@ -40,6 +41,12 @@ def run_short_connection(lab: Lab) -> str:
     time.sleep(CONNECTION_S)
     state = get_post_state(author, "open", open_id)
     author.set_online(False)
+    if state != "saved" and not IS_CONTROL:
+        author.set_online(True)
+        is_saved = poll_condition(lambda: get_post_state(author, "open", open_id) == "saved", SAVE_TIMEOUT_S)
+        author.set_online(False)
+        require_promise(is_saved, f"open4 is not saved after a second connection of {SAVE_TIMEOUT_S} s")
+        state = "saved in a second connection"
     start_time = time.monotonic()
     is_delivered = poll_condition(lambda: "open4" in read_texts(reader), ABSENCE_S)
     duration_s = time.monotonic() - start_time
