@@ -90,7 +90,7 @@ final class StageState {
   /** Skips each dependent consumer that has not started, and whose wait has ended. */
   void skipAbandonedConsumers() {
     for (StageState child : children) {
-      if (child.hasParentInput && child.kind == Kind.CONSUMER) {
+      if (child.kind == Kind.CONSUMER) {
         child.skipIfAbandoned();
       } else if (child.hasParentInput) {
         child.skipAbandonedConsumers();

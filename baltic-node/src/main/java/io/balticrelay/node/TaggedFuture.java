@@ -82,9 +82,10 @@ class TaggedFuture<T> extends CompletableFuture<T> {
     return state == null
         ? action
         : (T value) -> {
-          if (state.startConsumer()) {
+          boolean isOwnResult = isOwnResult(value);
+          if (!isOwnResult || state.startConsumer()) {
             state.runCallback(
-                isOwnResult(value),
+                isOwnResult,
                 () -> {
                   action.accept(value);
                   return value;

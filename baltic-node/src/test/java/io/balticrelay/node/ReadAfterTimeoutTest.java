@@ -82,6 +82,9 @@ class ReadAfterTimeoutTest {
     CompletableFuture<List<Message>> read = subscription.readNext();
     return switch (chain) {
       case "decoded" -> read.thenApply(batch -> decodePayloads(batch)).thenAccept(texts::addAll);
+      case "either" ->
+          read.acceptEither(
+              new CompletableFuture<>(), batch -> texts.addAll(decodePayloads(batch)));
       case "handled" ->
           read.thenAccept(batch -> texts.addAll(decodePayloads(batch)))
               .exceptionally(failure -> null);
@@ -90,7 +93,7 @@ class ReadAfterTimeoutTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"direct", "decoded", "handled"})
+  @ValueSource(strings = {"direct", "decoded", "handled", "either"})
   void onlyTheConsumerOfTheLastPollGetsTheBatch(String chain) {
     List<String> earlierTexts = new ArrayList<>();
     List<String> lastTexts = new ArrayList<>();
@@ -108,7 +111,7 @@ class ReadAfterTimeoutTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"direct", "decoded", "handled"})
+  @ValueSource(strings = {"direct", "decoded", "handled", "either"})
   void aSkippedConsumerTakesNoBatch(String chain) {
     List<String> texts = new ArrayList<>();
     CompletableFuture<Void> loop =

@@ -98,18 +98,35 @@ final class ApiClient {
       request.setReadTimeout(
           (int) Math.min(Integer.MAX_VALUE, (long) RESPONSE_TIMEOUT_MILLIS + waitMillis));
       request.setRequestProperty("Idempotency-Key", idempotencyKey);
-      writeBody(request, payload);
-      int status = request.getResponseCode();
-      if (status < HttpURLConnection.HTTP_BAD_REQUEST) {
-        return readJson(request);
-      } else if (status != 429) {
+      int status;
+      try {
+        writeBody(request, payload);
+        status = request.getResponseCode();
+        if (status < HttpURLConnection.HTTP_BAD_REQUEST) {
+          return readJson(request);
+        }
+      } catch (IOException e) {
+        throw createUnknownOutcome(e, idempotencyKey);
+      }
+      if (status != 429) {
         JsonNode error = MAPPER.readTree(request.getErrorStream());
         errorListener.accept(error);
-        throw createFailure(status, error);
+        IOException failure = createFailure(status, error);
+        throw status == HttpURLConnection.HTTP_UNAVAILABLE
+            ? createUnknownOutcome(failure, idempotencyKey)
+            : failure;
       }
       request.getErrorStream().close();
       LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(request.getHeaderFieldInt("Retry-After", 1)));
     }
+  }
+
+  private static IOException createUnknownOutcome(IOException cause, String idempotencyKey) {
+    return new IOException(
+        cause.getMessage()
+            + "; the post may be stored, so repeat it only with --key "
+            + idempotencyKey,
+        cause);
   }
 
   /** With {@code isRaw}, each JSON line is followed by its payload instead of containing it. */

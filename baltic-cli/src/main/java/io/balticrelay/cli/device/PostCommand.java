@@ -210,7 +210,11 @@ public final class PostCommand implements Callable<Integer> {
         return reply;
       }
       long previousCount = savedCount;
-      savedCount = getSavedCount(client);
+      try {
+        savedCount = getSavedCount(client);
+      } catch (IOException e) {
+        System.err.println("baltic: cannot read the node's status: " + e.getMessage());
+      }
       if (savedCount == previousCount) {
         return reply;
       }
