@@ -115,6 +115,7 @@ final class StatusChecks {
                 "copies",
                 "fewer than three other members have acknowledged " + channelCount + " channels",
                 "Keep three members online that are not retiring and have space. A damaged log must be repaired first."
+                    + " Members that pruned a channel before its retention was turned off do not count."
                     + " A private channel also needs an online follower with its keys, unless all members have followed it; see 'baltic channel list'."
                     + " If this device is a member of one that it has never followed, follow it, so that it can grant its keys.")
             : Finding.createWarning(

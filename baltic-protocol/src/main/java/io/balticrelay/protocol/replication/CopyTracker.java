@@ -5,6 +5,7 @@ import io.balticrelay.protocol.channel.ChannelPeer;
 import io.balticrelay.protocol.channel.NodeContext;
 import io.balticrelay.protocol.channel.StatusFrame;
 import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.message.FeedFloor;
 import io.balticrelay.protocol.message.FeedPosition;
 import io.balticrelay.protocol.reconciliation.Statement;
 import io.balticrelay.protocol.reconciliation.StatementSet;
@@ -69,8 +70,11 @@ final class CopyTracker {
 
   /** The earlier acknowledgements do not cover {@code statement}. */
   private void onStatementAdded(Statement statement) {
-    if (context.isRetiring()
-        && (statement.isPrivate() || RetentionPolicy.fromStatement(statement) != null)) {
+    boolean isPolicy = RetentionPolicy.fromStatement(statement) != null;
+    if (isPolicy) {
+      matchedPeers.removeIf(this::lacksRetainedMessages);
+    }
+    if (context.isRetiring() && (statement.isPrivate() || isPolicy)) {
       holders.clear();
       unacknowledgedHeads.clear();
       progressByPeer.clear();
@@ -127,7 +131,27 @@ final class CopyTracker {
     return status != null
         && status.vectorHash() == channel.getLog().getVectorHash()
         && (status.messageCount() >= channel.getLog().getMessageCount()
-            || (status.hasRetentionPolicy() && peer.isCaughtUp()));
+            || (status.hasRetentionPolicy() && peer.isCaughtUp() && !lacksRetainedMessages(peer)));
+  }
+
+  /**
+   * Returns whether retention is off and {@code peer} has fewer messages. It still acknowledges the
+   * heads of what an earlier policy has pruned. A log with an open floor is exempt, because it may
+   * count messages below that floor which no peer can fetch.
+   */
+  private boolean lacksRetainedMessages(ChannelPeer peer) {
+    StatusFrame status = peer.getStatus();
+    if (!channel.hasRetentionPolicy()
+        || (status != null && status.messageCount() >= channel.getLog().getMessageCount())) {
+      return false;
+    }
+    RetentionPolicy policy = RetentionPolicy.findPolicy(statements);
+    if (policy == null || policy.dayCount() > 0) {
+      return false;
+    }
+    List<FeedFloor> openFloors = new ArrayList<>();
+    context.tryStoreOperation(() -> openFloors.addAll(channel.getLog().getOpenFloors()));
+    return openFloors.isEmpty();
   }
 
   private boolean hasSameStatements(ChannelPeer peer) {
@@ -249,16 +273,12 @@ final class CopyTracker {
     return !channel.getLog().getFloorEnds().getItems(0, -1).isEmpty();
   }
 
-  /**
-   * Returns the fingerprints of the rosters and keys and, with messages or floors, of the policy.
-   */
+  /** Returns the fingerprints of the rosters, the keys and the retention policy. */
   private List<Long> listRequiredStatements() {
-    boolean needsPolicy = channel.getLog().getMessageCount() > 0 || hasFloorEnds();
     List<Long> fingerprints = new ArrayList<>();
     for (Statement statement : statements.getItems(0, -1)) {
       if (fingerprints.size() < ReplicateRequest.MAX_STATEMENT_COUNT
-          && (statement.isPrivate()
-              || (needsPolicy && RetentionPolicy.fromStatement(statement) != null))) {
+          && (statement.isPrivate() || RetentionPolicy.fromStatement(statement) != null)) {
         fingerprints.add(statement.computeFingerprint());
       }
     }
@@ -267,7 +287,9 @@ final class CopyTracker {
 
   /** The link authenticates {@code peer}, so its own acknowledgement needs no signature check. */
   void onAcknowledgement(ChannelPeer peer, Acknowledgement acknowledgement) {
-    if (outdatedPeers.contains(peer) && !hasSameStatements(peer)) {
+    if (heads == null
+        || (outdatedPeers.contains(peer) && !hasSameStatements(peer))
+        || lacksRetainedMessages(peer)) {
       return;
     }
     outdatedPeers.remove(peer);

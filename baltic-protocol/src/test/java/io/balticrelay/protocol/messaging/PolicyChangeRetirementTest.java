@@ -1,0 +1,96 @@
+package io.balticrelay.protocol.messaging;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.balticrelay.protocol.identity.DeviceClass;
+import io.balticrelay.protocol.retention.RetentionPolicy;
+import io.balticrelay.testing.ExpectedFailure;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A retiring device copies a changed retention policy, and the messages that it keeps. */
+class PolicyChangeRetirementTest extends RetentionFleet {
+  @Test
+  void emptyLogWaitsForCopiesOfItsPolicy() {
+    setRetention(1, 1);
+    author.disconnect();
+    setRetention(2, 0);
+    author.service.startRetirement();
+    fleet.advanceTime(10_000);
+    assertThat(author.service.listUnconfirmedLogs()).containsExactly(CHANNEL);
+
+    List<FakeDevice> phones = addPhones();
+
+    assertThat(author.service.listUnconfirmedLogs()).isEmpty();
+    assertThat(phones)
+        .map(phone -> RetentionPolicy.findPolicy(phone.service.getStatements(CHANNEL)))
+        .containsOnly(new RetentionPolicy(2, 0));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void prunedPeersAreNoHoldersOnceRetentionIsOff(int recentCount) {
+    assertCopiesAllMessages(0, recentCount);
+  }
+
+  @Test
+  @ExpectedFailure("peers that have pruned by a shorter period count as holders")
+  void prunedPeersAreNoHoldersOncePeriodIsExtended() {
+    assertCopiesAllMessages(30, 2);
+  }
+
+  @Test
+  void prunedPeersAreHoldersUnderUnchangedPolicy() {
+    prunePeers(2);
+
+    author.service.startRetirement();
+    fleet.advanceTime(10_000);
+
+    assertThat(author.service.listUnconfirmedLogs()).isEmpty();
+  }
+
+  @Test
+  void equallyPrunedPeersAreHoldersOnceRetentionIsOff() {
+    createPrunedHistory();
+    setRetention(2, 0);
+
+    author.service.startRetirement();
+    fleet.advanceTime(10_000);
+
+    assertThat(author.service.listUnconfirmedLogs()).isEmpty();
+  }
+
+  /** Returns the ids of all posts. Only {@code author} still has the first three. */
+  private List<Long> prunePeers(int recentCount) {
+    author.getLog().isPruningEnabled = false;
+    setRetention(1, 1);
+    List<Long> postIds = postMessages(3);
+    skipDays(2);
+    postIds.addAll(postMessages(recentCount));
+    return postIds;
+  }
+
+  private List<FakeDevice> addPhones() {
+    List<FakeDevice> phones = fleet.addBystanders(3, DeviceClass.PHONE);
+    phones.forEach(phone -> fleet.linkToAll(phone, laptops));
+    fleet.advanceTime(60_000);
+    return phones;
+  }
+
+  private void assertCopiesAllMessages(int dayCount, int recentCount) {
+    List<Long> postIds = prunePeers(recentCount);
+    setRetention(getWallTimeMillis(), dayCount);
+    assertThat(laptops.get(1).getLog().getMessageCount()).isEqualTo(recentCount);
+    assertThat(author.service.listUnconfirmedLogs()).containsExactly(CHANNEL);
+    author.service.startRetirement();
+    fleet.advanceTime(30_000);
+    assertThat(author.service.listUnconfirmedLogs()).containsExactly(CHANNEL);
+
+    List<FakeDevice> phones = addPhones();
+
+    assertThat(author.service.listUnconfirmedLogs()).isEmpty();
+    assertThat(phones).allMatch(phone -> phone.getLog().getPostIds().equals(postIds));
+  }
+}
