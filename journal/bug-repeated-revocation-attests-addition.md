@@ -8,6 +8,4 @@
   directory, the earlier by the authority's clock wins.
 - **Cost:** a read-only authority attests nothing, and warns.
 - **Tests:** `AttestationReservationTest` and `RosterChangeTest#laterAuthorityAttestationDoesNotReplaceTheFirst`.
-- **Still open:** a member that has no first attestation accepts that of a writable copy which lacks the record
-  (`#attestationAfterAnUnrecordedRevocationAddsNobody`, expected to fail). Its statements are those of a first revocation. The attestation stays, since
-  this takes a repetition inside the partition of the late addition, while the split that it prevents takes only an offline member.
+- A writable copy that lacks the record was [a second bug](bug-unrecorded-revocation-attests-addition.md).

@@ -23,10 +23,10 @@ from netlab import IS_CONTROL, Lab, LabNode, start_connected
 LEAK_TIMEOUT_S = 15
 
 
-def revoke_device(lab: Lab, node: LabNode, device: LabNode) -> None:
+def revoke_device(lab: Lab, node: LabNode, device: LabNode, is_writable: bool) -> None:
     mount_point = lab.directory / "medium"
     mount_point.mkdir(exist_ok=True)
-    subprocess.run(["mount", "--bind", "-o", "rw" if IS_CONTROL else "ro", str(lab.directory / "authority"), str(mount_point)], check=True)
+    subprocess.run(["mount", "--bind", "-o", "rw" if is_writable else "ro", str(lab.directory / "authority"), str(mount_point)], check=True)
     try:
         result = node.run_cli("device", "revoke", "--deployment", str(mount_point), "--data", str(node.data_directory), device.id)
     finally:
@@ -34,7 +34,7 @@ def revoke_device(lab: Lab, node: LabNode, device: LabNode) -> None:
     print(f"device revoke at {node.name} exited with code {result.returncode}: {result.stdout}")
 
 
-def run_repeated_revocation_attests_addition(lab: Lab) -> str:
+def run_repeated_revocation_attests_addition(lab: Lab, is_repetition_writable: bool = IS_CONTROL) -> str:
     second_contact = lab.add_contact("second-contact", channels=())
     contact, administrator, member, other, intruder = add_devices(lab, "contact", "administrator", "member", "other", "intruder")
     start_connected(lab.nodes)
@@ -44,7 +44,7 @@ def run_repeated_revocation_attests_addition(lab: Lab) -> str:
     second_site, first_site = [second_contact, administrator, intruder], [contact, member, other]
     set_online(second_site, False)
     connect_nodes(first_site)
-    revoke_device(lab, member, administrator)
+    revoke_device(lab, member, administrator, IS_CONTROL)
     wait_for_condition(lambda: administrator.id not in get_roster(other, channel)["members"], "the revocation has not spread")
 
     for node in first_site:
@@ -56,7 +56,7 @@ def run_repeated_revocation_attests_addition(lab: Lab) -> str:
         wait_until_confirmed(node, channel, [intruder])
     expected_version = get_roster(administrator, channel)["version"]
     administrator.set_online(False)
-    revoke_device(lab, second_contact, administrator)
+    revoke_device(lab, second_contact, administrator, is_repetition_writable)
     for node in first_site:
         node.start_process()
     connect_nodes([*first_site, second_contact, intruder])

@@ -1,11 +1,13 @@
 package io.balticrelay.node;
 
+import com.google.protobuf.ByteString;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.port.Authenticator;
 import io.balticrelay.protocol.reconciliation.Statement;
 import io.balticrelay.protocol.reconciliation.StatementSet;
 import java.util.Map;
+import java.util.function.LongSupplier;
 
 /** Signs this device's {@link Attestations}. Confined to the protocol thread. */
 final class AttestationPublisher {
@@ -13,6 +15,7 @@ final class AttestationPublisher {
   private final StatementSet statements;
   private final Authenticator authenticator;
   private final MemberId self;
+  private final LongSupplier wallClock;
   private final Runnable checkListener;
 
   /** Whether the first roster may still grow. A restart ends that too. */
@@ -23,11 +26,13 @@ final class AttestationPublisher {
       ChannelId channel,
       StatementSet statements,
       Authenticator authenticator,
+      LongSupplier wallClock,
       Runnable checkListener) {
     this.channel = channel;
     this.statements = statements;
     this.authenticator = authenticator;
     this.self = authenticator.getCredential().getMemberId();
+    this.wallClock = wallClock;
     this.checkListener = checkListener;
   }
 
@@ -42,7 +47,11 @@ final class AttestationPublisher {
         Attestations.findStatement(statements, Attestations.KIND, self, roster.getTerm());
     if (attestation == null) {
       // The version keeps the attestation of a lost store from being replaced by an empty one.
-      publishStatement(Attestations.KIND, roster, previousVersions.size(), previousVersions);
+      publishStatement(
+          Attestations.KIND,
+          roster,
+          previousVersions.size(),
+          Attestations.encodeBody(previousVersions, wallClock.getAsLong()));
     }
     Map<MemberId, Long> attestedVersions =
         attestation == null ? previousVersions : Attestations.parseBody(attestation);
@@ -57,12 +66,12 @@ final class AttestationPublisher {
     if (previous == null && versions.containsKey(self)) {
       isFirstRosterIncomplete = true;
       statements.runAfterRosterCheck(checkListener);
-      publishStatement(kind, roster, 0, versions);
+      publishStatement(kind, roster, 0, Attestations.encodeBody(versions));
       return true;
     } else if (previous != null
         && isFirstRosterIncomplete
         && !Attestations.parseBody(previous).equals(versions)) {
-      publishStatement(kind, roster, previous.version() + 1, versions);
+      publishStatement(kind, roster, previous.version() + 1, Attestations.encodeBody(versions));
       return true;
     }
     return false;
@@ -73,15 +82,8 @@ final class AttestationPublisher {
     isFirstRosterIncomplete = false;
   }
 
-  private void publishStatement(
-      String kind, ChannelRoster roster, long version, Map<MemberId, Long> versionsByMember) {
+  private void publishStatement(String kind, ChannelRoster roster, long version, ByteString body) {
     statements.keepStatement(
-        Statement.sign(
-            authenticator,
-            channel,
-            kind,
-            roster.getTerm(),
-            version,
-            Attestations.encodeBody(versionsByMember)));
+        Statement.sign(authenticator, channel, kind, roster.getTerm(), version, body));
   }
 }

@@ -25,12 +25,15 @@ import org.jspecify.annotations.Nullable;
  * that an addition is the earlier one. Immutable.
  */
 final class Attestations {
-  /** The key is the term. The body lists each member's id and the version of its addition. */
+  /**
+   * The key is the term. The body lists each member's id and the version of its addition, and ends
+   * with the wall time of signing. Earlier builds omit and ignore that time.
+   */
   static final String KIND = StatementSet.PRIVATE_KIND_PREFIX + "attestation 1";
 
   /**
-   * The first roster of a member that had none at the revocation, with the key and body of {@link
-   * #KIND}. It may have a late addition, so it counts only for its signer.
+   * The first roster of a member that had none at the revocation, with the key and the list of
+   * {@link #KIND}. It may have a late addition, so it counts only for its signer.
    */
   static final String FIRST_ROSTER_KIND = StatementSet.PRIVATE_KIND_PREFIX + "first roster 1";
 
@@ -45,6 +48,8 @@ final class Attestations {
   /** Omits each signer that had no roster with itself as a member. */
   private final Map<MemberId, Map<MemberId, Long>> versionsBySigner = new HashMap<>();
 
+  private final Map<MemberId, Long> timestampsBySigner = new HashMap<>();
+
   /** Takes the {@code statements} of {@link #KIND}, and ignores the other terms and signers. */
   Attestations(List<Statement> statements, long term, Predicate<MemberId> isEligibleSigner) {
     for (Statement statement : statements) {
@@ -55,6 +60,11 @@ final class Attestations {
       Map<MemberId, Long> versions = parseBody(statement);
       if (versions.containsKey(signer)) {
         versionsBySigner.put(signer, versions);
+        ByteString body = statement.body();
+        if (body.size() % ENTRY_BYTES == Long.BYTES) {
+          timestampsBySigner.put(
+              signer, body.substring(body.size() - Long.BYTES).asReadOnlyByteBuffer().getLong());
+        }
       }
     }
   }
@@ -63,6 +73,12 @@ final class Attestations {
     ByteBuffer body = ByteBuffer.allocate(versionsByMember.size() * ENTRY_BYTES);
     versionsByMember.forEach((member, version) -> body.putLong(member.value()).putLong(version));
     return ByteString.copyFrom(body.array());
+  }
+
+  static ByteString encodeBody(Map<MemberId, Long> versionsByMember, long timestampMillis) {
+    return encodeBody(versionsByMember)
+        .concat(
+            ByteString.copyFrom(ByteBuffer.allocate(Long.BYTES).putLong(timestampMillis).array()));
   }
 
   static SortedMap<MemberId, Long> parseBody(Statement statement) {
@@ -88,6 +104,18 @@ final class Attestations {
     return versionsBySigner.values().stream().anyMatch(versions -> !versions.containsKey(member))
         && versionsBySigner.keySet().stream()
             .noneMatch(signer -> hasAttested(signer, member, minVersion));
+  }
+
+  /**
+   * Returns whether a signer knew of the revocation before {@code timestampMillis}, and did not
+   * have {@code member} at {@code minVersion} then.
+   */
+  boolean isOmittedBefore(MemberId member, long minVersion, long timestampMillis) {
+    return timestampsBySigner.entrySet().stream()
+        .anyMatch(
+            signer ->
+                signer.getValue() < timestampMillis
+                    && !hasAttested(signer.getKey(), member, minVersion));
   }
 
   private boolean hasAttested(MemberId signer, MemberId member, long minVersion) {

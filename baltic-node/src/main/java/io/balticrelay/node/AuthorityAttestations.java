@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * revocation. Members that get the revocation first then accept them too.
  */
 public final class AuthorityAttestations {
-  /** The key is the revoked device's id. The body is that of {@link Attestations#KIND}. */
+  /** The key is the revoked device's id. The body is the list of {@link Attestations#KIND}. */
   private static final String KIND = StatementSet.PRIVATE_KIND_PREFIX + "authority attestation 1";
 
   /** Exceeds each wall time in milliseconds, and fits a statement's varint. */
@@ -38,6 +38,21 @@ public final class AuthorityAttestations {
     }
   }
 
+  /** The version of each attested addition, and the authority's wall time of signing. */
+  record AttestedAdditions(Map<MemberId, Long> versions, long timestampMillis) {
+    /**
+     * Returns whether the addition of {@code member} at {@code minVersion} precedes the revocation.
+     * An attestation that follows one of {@code memberAttestations} is from a repeated revocation,
+     * and proves nothing about an addition that its signer lacked.
+     */
+    boolean coversAddition(MemberId member, long minVersion, Attestations memberAttestations) {
+      Long version = versions.get(member);
+      return version != null
+          && version >= minVersion
+          && !memberAttestations.isOmittedBefore(member, minVersion, timestampMillis);
+    }
+  }
+
   private AuthorityAttestations() {}
 
   /**
@@ -48,6 +63,12 @@ public final class AuthorityAttestations {
    */
   public static String signAttestation(
       Authority authority, MemberId administrator, String request) {
+    return signAttestation(authority, administrator, request, System.currentTimeMillis());
+  }
+
+  /** Signs with {@code wallTimeMillis}, the present time, in place of the system clock's. */
+  public static String signAttestation(
+      Authority authority, MemberId administrator, String request, long wallTimeMillis) {
     Request parsed =
         TokenText.parseToken(
             "attestation request",
@@ -60,7 +81,7 @@ public final class AuthorityAttestations {
     long key = administrator.value();
     // The earliest attestation wins, since a copy of the authority may sign one after the
     // revocation.
-    long version = MAX_VERSION - System.currentTimeMillis();
+    long version = MAX_VERSION - wallTimeMillis;
     byte[] subject = Statement.encodeSubject(parsed.channel, KIND, key, version, parsed.body);
     ByteString signature =
         ByteString.copyFrom(authority.signStatement(Statement.SIGNATURE_KIND, subject));
@@ -108,13 +129,14 @@ public final class AuthorityAttestations {
         reader -> new SignedAttestation(ChannelId.readFrom(reader), Statement.readFrom(reader)));
   }
 
-  /** Returns the version of each addition by {@code administrator} that the authority attests. */
-  static Map<MemberId, Long> findVersions(StatementSet statements, MemberId administrator) {
+  /** Returns the additions by {@code administrator} that the authority attests. */
+  static AttestedAdditions findAdditions(StatementSet statements, MemberId administrator) {
     for (Statement statement : statements.getStatements(KIND)) {
       if (statement.signer() == null && statement.key() == administrator.value()) {
-        return Attestations.parseBody(statement);
+        return new AttestedAdditions(
+            Attestations.parseBody(statement), MAX_VERSION - statement.version());
       }
     }
-    return Map.of();
+    return new AttestedAdditions(Map.of(), 0);
   }
 }

@@ -164,7 +164,7 @@ final class ChannelRoster {
       omitUnattestedMembers(
           self,
           changedMembers,
-          AuthorityAttestations.findVersions(source, administrator),
+          AuthorityAttestations.findAdditions(source, administrator),
           attestations,
           Attestations.findStatement(source, Attestations.FIRST_ROSTER_KIND, self, term));
     }
@@ -277,24 +277,23 @@ final class ChannelRoster {
   private void omitUnattestedMembers(
       MemberId self,
       Set<MemberId> changedMembers,
-      Map<MemberId, Long> authorityVersions,
+      AuthorityAttestations.AttestedAdditions authorityAdditions,
       List<Statement> attestations,
       @Nullable Statement firstRoster) {
+    Attestations memberAttestations = new Attestations(attestations, term, this::isListed);
     Set<MemberId> inheritedMembers = new HashSet<>();
     Map<MemberId, Long> minVersions = new HashMap<>();
     for (MemberId member : getMembers()) {
       long minVersion = Objects.requireNonNull(entries.get(member)).readmissionVersion;
-      Long authorityVersion = authorityVersions.get(member);
       if (changedMembers.contains(member)
-          && (authorityVersion == null || authorityVersion < minVersion)) {
+          && !authorityAdditions.coversAddition(member, minVersion, memberAttestations)) {
         minVersions.put(member, minVersion);
       } else {
         inheritedMembers.add(member);
       }
     }
     Set<MemberId> attestedMembers =
-        new Attestations(attestations, term, this::isListed)
-            .findAttestedMembers(self, inheritedMembers, minVersions, firstRoster);
+        memberAttestations.findAttestedMembers(self, inheritedMembers, minVersions, firstRoster);
     for (MemberId member : minVersions.keySet()) {
       if (!attestedMembers.contains(member)) {
         entries.put(member, new Entry(term, OMITTED_VERSION, false));

@@ -94,7 +94,12 @@ final class PrivateChannel {
             engine.storeMonitor::recordFailure,
             this::invalidateState);
     attestations =
-        new AttestationPublisher(id, statements, engine.authenticator, this::completeFirstRoster);
+        new AttestationPublisher(
+            id,
+            statements,
+            engine.authenticator,
+            engine.scheduler::getWallTimeMillis,
+            this::completeFirstRoster);
     try {
       // The attestation must have the roster that a lost store had.
       copy.restoreStatements();

@@ -10,7 +10,6 @@ import io.balticrelay.node.identity.Authority;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.reconciliation.Statement;
-import io.balticrelay.testing.ExpectedFailure;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -256,11 +255,13 @@ final class RosterChangeTest extends OfflineChannelFixture {
   }
 
   @Test
-  @ExpectedFailure("an authority without a record of its first revocation attests a late addition")
   void attestationAfterAnUnrecordedRevocationAddsNobody() throws IOException {
     NodeEngine member = startMember("member");
     copyAllStatements(creator, member);
     revokeCreator(member);
+    assertThat(getMembers(member).members()).containsExactly(getId(member));
+    long revocationMillis = System.currentTimeMillis();
+    waitUntil(() -> System.currentTimeMillis() > revocationMillis);
     setMember(OTHER_ID, true);
 
     awaitResult(
@@ -269,6 +270,29 @@ final class RosterChangeTest extends OfflineChannelFixture {
     copyAllStatements(creator, member);
 
     assertThat(getMembers(member).members()).containsExactly(getId(member));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-3_600_000, 3_600_000})
+  void authorityAttestationCountsOnlyIfItPrecedesThatOfAMember(long offsetMillis)
+      throws IOException {
+    NodeEngine member = startMember("member");
+    copyAllStatements(creator, member);
+    revokeCreator(member);
+    setMember(OTHER_ID, true);
+    String request =
+        awaitResult(new BalticNode(creator).createAttestationRequests(getId(creator))).get(0);
+    String attestation =
+        AuthorityAttestations.signAttestation(
+            Authority.fromSeed(1),
+            getId(creator),
+            request,
+            System.currentTimeMillis() + offsetMillis);
+
+    awaitResult(new BalticNode(member).applyAttestation(attestation));
+    copyAllStatements(creator, member);
+
+    assertThat(getMembers(member).members().contains(OTHER_ID)).isEqualTo(offsetMillis < 0);
   }
 
   @Test

@@ -397,7 +397,8 @@ class PrivateKeyDurabilityTest {
     for (String request : world.awaitResult(node.createAttestationRequests(creator.id))) {
       world.awaitResult(
           node.applyAttestation(
-              AuthorityAttestations.signAttestation(world.authority, creator.id, request)));
+              AuthorityAttestations.signAttestation(
+                  world.authority, creator.id, request, world.getTimeMillis())));
     }
     world.awaitResult(node.applyRevocation(world.authority.revokeDevice(creator.id)));
     world.runFor(SETTLE_MILLIS);
