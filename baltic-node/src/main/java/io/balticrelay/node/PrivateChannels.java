@@ -5,6 +5,7 @@ import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.Dependency;
 import io.balticrelay.protocol.message.Post;
+import io.balticrelay.protocol.messaging.Messaging;
 import io.balticrelay.protocol.port.StoreException;
 import io.balticrelay.protocol.reconciliation.Statement;
 import io.balticrelay.protocol.reconciliation.StatementSet;
@@ -19,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -93,6 +95,29 @@ final class PrivateChannels implements PrivacyPolicy, AutoCloseable {
   void startChannels() {
     isStarted = true;
     copies.forEach((id, copy) -> scheduleRestore(id, copy, 0));
+    reopenLostChannels();
+  }
+
+  /**
+   * Makes this device a former follower of each unfollowed channel that has a roster file and that
+   * the store has lost. That restores its statements, so it is archived and still grants its keys.
+   */
+  private void reopenLostChannels() {
+    Messaging messaging = engine.protocol.getMessaging();
+    Set<ChannelId> ids = new TreeSet<>(knownChannels.keySet());
+    ids.removeAll(copies.keySet());
+    // At a start, this list has every closed archive.
+    messaging.listUnconfirmedLogs().forEach(ids::remove);
+    for (ChannelId id : ids) {
+      if (engine.followedChannels.findName(id) == null && messaging.canFollow(id)) {
+        try {
+          messaging.followChannel(id);
+        } catch (StoreException e) {
+          engine.storeMonitor.recordFailure(e);
+        }
+        messaging.unfollowChannel(id);
+      }
+    }
   }
 
   @Override
