@@ -66,9 +66,9 @@ final class PostRoutes {
     long timeoutMillis = getSavedTimeoutMillis(exchange);
     long firstIndex = exchange.getLongParameter("first_index", 0, Long.MAX_VALUE / 2);
     String key = exchange.getHeader(KEY_HEADER);
-    if (key != null && key.length() > MAX_LINES_KEY_LENGTH) {
+    if (key != null && (key.isEmpty() || key.length() > MAX_LINES_KEY_LENGTH)) {
       throw new IllegalArgumentException(
-          "the idempotency key of lines must have at most "
+          "the idempotency key of lines must have 1 to "
               + MAX_LINES_KEY_LENGTH
               + " characters, got "
               + key.length());

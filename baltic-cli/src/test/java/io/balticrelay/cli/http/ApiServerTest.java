@@ -560,6 +560,7 @@ class ApiServerTest {
     "POST /v1/channels/empty/lines, Accept: */*, 411",
     "POST /v1/channels/empty/messages, Content-Length: 4|Content-Encoding: gzip, 415",
     "POST /v1/channels/empty/messages, Content-Length: 4|Idempotency-Key: a|Idempotency-Key: b, 400",
+    "POST /v1/channels/empty/lines, Content-Length: 4|Idempotency-Key:, 400",
     "PUT /v1/channels/empty, Content-Length: 4, 400",
     "POST /v1/connect, Accept: */*, 200"
   })
