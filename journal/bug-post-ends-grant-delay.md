@@ -6,5 +6,5 @@
 - **Cause:** A member [ended the delay](bug-post-during-grant-delay.md), so that it needed no epoch of its own.
 - **Fix:** The post stays a draft until the delay ends. Drafts wait for at most 10 s of any 20, so a faulty member's repeated grants stop no author.
 - **Cost:** If no other member is online, a post just after the first follow is `saved` up to 10 s later, which can exceed the default timeout.
-- **Limit:** A digest step still ends the delay, since it cannot be kept as a draft.
+- **Limit:** A digest step still ended the delay, until [a later fix](bug-digest-ends-grant-delay.md).
 - **Test:** `PrivateKeyDurabilityTest.postBeforeAnAdditionIsUndoneDisclosesNoEarlierPost`.

@@ -50,8 +50,8 @@ final class CredentialGrantDelay {
   }
 
   /**
-   * Returns whether drafts must wait for a delayed grant. An equally long interval without a wait
-   * follows each wait, so that a faulty member's repeated grants stop no author.
+   * Returns whether drafts and digests must wait for a delayed grant. An equally long interval
+   * without a wait follows each wait, so that a faulty member's repeated grants stop no author.
    */
   boolean shouldHoldDrafts() {
     long nowMillis = scheduler.getTimeMillis();

@@ -429,6 +429,12 @@ final class PrivateChannel {
     return crypto.sealDraft(post);
   }
 
+  /** Implements {@link PrivacyPolicy#isKeyDelayed}. */
+  boolean isKeyDelayed() {
+    refreshKeyRing();
+    return isAwaitingDelayedKey();
+  }
+
   private boolean isAwaitingDelayedKey() {
     return keyRing.findCurrentEpoch() == null && grantDelay.shouldHoldDrafts();
   }

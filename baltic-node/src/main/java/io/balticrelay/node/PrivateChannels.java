@@ -340,6 +340,13 @@ final class PrivateChannels implements PrivacyPolicy, AutoCloseable {
   }
 
   @Override
+  public boolean isKeyDelayed(ChannelId channel) {
+    KnownChannel known = knownChannels.get(channel);
+    PrivateChannel attached = known == null ? null : channelsByName.get(known.name());
+    return attached != null && attached.isKeyDelayed();
+  }
+
+  @Override
   public boolean needsKey(ChannelId channel, Post draft) {
     // Without the name, neither the key nor the required statements of a private post are known.
     return isPrivate(channel) ? ChannelCrypto.isDraft(draft) : draft.isEncrypted();

@@ -34,6 +34,13 @@ public interface PrivacyPolicy {
     return true;
   }
 
+  /**
+   * Returns whether the only current key of {@code channel} is in a grant that is still delayed.
+   */
+  default boolean isKeyDelayed(ChannelId channel) {
+    return false;
+  }
+
   /** Returns how long the device looks for carriers after connecting, before it encrypts. */
   default int getRequiredOnlineMillis() {
     return REQUIRED_ONLINE_MILLIS;

@@ -41,7 +41,8 @@ final class DigestGate {
     OnlinePeriod period = context.getOnlinePeriod();
     period.updateState();
     if (checkedPeriodNumber == period.getNumber()) {
-      return true;
+      // A step would decrypt the delayed grant, which its signer may still withdraw.
+      return !context.getPrivacyPolicy().isKeyDelayed(channel.getId());
     } else if (!queue.isCovered(openListener)) {
       runAfterCheck(openListener);
     }

@@ -15,6 +15,7 @@ import io.balticrelay.node.Subscription;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.message.Dependency;
 import io.balticrelay.protocol.message.Post;
+import io.balticrelay.protocol.sync.LastWriterWinsMap;
 import io.balticrelay.testbed.workload.Event;
 import io.balticrelay.testing.ExpectedFailure;
 import java.io.IOException;
@@ -168,6 +169,49 @@ class PrivateKeyDurabilityTest {
     world.runFor(SETTLE_MILLIS);
 
     assertThat(readTexts(member)).doesNotContain("first");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3_000, 7_500})
+  void digestBeforeAnAdditionIsUndoneDisclosesNoEarlierPost(int onlineMillis) {
+    saveText(creator, "first");
+    followChannel(member);
+    attachMap(member);
+    creator.setDisconnected(true);
+    addMember(member);
+    creator.setDisconnected(false);
+    world.runFor(onlineMillis);
+
+    world.awaitResult(creator.getNode().removeChannelMember(channel, member.id));
+    world.runFor(SETTLE_MILLIS);
+
+    assertThat(readTexts(member)).isEmpty();
+  }
+
+  @Test
+  void digestIsExchangedAfterTheGrantDelay() {
+    saveText(creator, "first");
+    followChannel(member);
+    LastWriterWinsMap creatorMap = attachMap(creator);
+    LastWriterWinsMap memberMap = attachMap(member);
+    creatorMap.put("creator", new byte[] {1});
+    memberMap.put("member", new byte[] {2});
+    creator.setDisconnected(true);
+    addMember(member);
+
+    creator.setDisconnected(false);
+    world.runFor(20_000);
+
+    assertThat(memberMap.get("creator")).containsExactly(1);
+    assertThat(creatorMap.get("member")).containsExactly(2);
+    assertThat(world.awaitResult(member.getNode().getStatus()).channels().get(channel).isCaughtUp())
+        .isTrue();
+  }
+
+  private LastWriterWinsMap attachMap(Device device) {
+    LastWriterWinsMap map = new LastWriterWinsMap(device::getWallTimeMillis);
+    world.awaitResult(device.getNode().attachDigest(channel, map));
+    return map;
   }
 
   @Test
