@@ -1,10 +1,12 @@
-# `covered_branch_follows_merge` (open)
+# `covered_branch_follows_merge`
 
 - **Found by:** The tester of the retention fixes, a model.
 - **How it showed:** After a lower `since`, the appended history had a restored author's merging post before the side branch.
-- **Cause, by reading:** The main branch's floor covers the side branch, which gets none of its own. A merging post waits only for a branch beside the floors, or for an offered floor.
-- **Attempt:** [covered-branch-follows-merge.patch](covered-branch-follows-merge.patch). In a channel that has never had a retention policy, the post waits for each dependency that `since` includes, also if a floor covers it.
-- **Result:** The script had 0 of 8 streams out of order in both of two runs, against 8 of 8 without the patch. `retention/since_lowered_together`, both `retention/retention_off_*` scripts, and the protocol's tests that match `*Floor*Test,*Since*Test,History*Test,*Fork*Test` passed.
-- **Why it is not applied:** It adds a wait that has not been shown to end. By reading, the side branch gets no floor of its own, and the author's newer posts are deferred above an owed floor. If no reachable holder offers that branch, the feed could stall, which is worse than the wrong order. The patch also leaves channels with a retention policy unfixed.
-- **Remaining work:** A unit test, a case whose only holder lacks the side branch, the seeded tests of `baltic-testbed`, and random histories.
-- **Test:** The script `retention/covered_branch_follows_merge`, an expected failure.
+- **Cause:** The main branch's floor covers the side branch, which gets none of its own. A merging post waited only for a branch beside the floors, or for an offered floor.
+- **Fix:** Below an excluded floor, the post also waits while its sender's comparison is pending, and while a peer offers the side branch's head.
+  Progress on that branch resets the refusal timeout of the blocked history. Without that, four holders of a slow side branch still gave the wrong order.
+- **Why the wait ends:** It needs a pending comparison, a poll or an unexpired offer. After 10 s of blocked responses without progress, the sender is penalized and its offers expire. Posts above the floor never wait for it.
+- **Rejected:** Waiting for every dependency that `since` includes. Nothing would end that wait if no holder offers the branch, and it left channels with a retention policy unfixed.
+- **Limit:** The order is still wrong if the side branch arrives after that wait has ended.
+- **Tests:** In `HistoryFetchTest`, `fetches*CoveredBranchBeforeItsMergeAfterLoweredSince` show the order. Three `fetchesMerge*AfterLoweredSince*` tests show the end of the wait:
+  the holder completes no comparison, lacks the branch, or never sends it.

@@ -113,6 +113,7 @@ final class Download {
           other.refusedSinceMillis = -1;
         }
       }
+      resetHistoryRefusals(offer);
     }
     // A peer that delivers what it has long failed to is trusted again. A live message does not
     // count.
@@ -134,7 +135,8 @@ final class Download {
     } else if (status == ResponseFrame.Status.PRUNED) {
       missingFeeds.dropOffer(offer);
       onPruned.accept(offer.peer, offer.head);
-    } else if (status == ResponseFrame.Status.NOT_FOUND || (isExclusive && !advanceSearch(claim))) {
+    } else if (status == ResponseFrame.Status.NOT_FOUND
+        || (isCurrentSearchStep(claim, isExclusive) && !advanceSearch(claim))) {
       missingFeeds.dropOffer(offer);
       if (!offer.isPresumed) {
         missingFeeds.getAnnouncer(offer.peer).recordRetraction(nowMillis);
@@ -145,6 +147,29 @@ final class Download {
       // A full disk explains a range that was not stored, but not a response without one.
       recordRefusal(offer, retryMillis);
     }
+  }
+
+  /** The history below a floor may be blocked until a shorter branch's {@code offer} is fetched. */
+  private void resetHistoryRefusals(MissingFeed.Offer offer) {
+    MissingFeed history = missingFeeds.findHistoryFeed(offer.head.author());
+    if (history != null) {
+      for (MissingFeed.Offer other : history.offers) {
+        if (offer.head.sequence() < other.head.sequence()) {
+          other.refusedSinceMillis = -1;
+        }
+      }
+    }
+  }
+
+  /**
+   * The first response for a span advances the search, even if its {@code claim} was released. On a
+   * slow link, every claim is.
+   */
+  private static boolean isCurrentSearchStep(MissingFeed.Claim claim, boolean isExclusive) {
+    ForkResolver resolver = claim.forkResolver;
+    return resolver != null
+        && (isExclusive || resolver == claim.offer.forkResolver)
+        && resolver.getNextSequence() == claim.span.firstSequence();
   }
 
   private boolean advanceSearch(MissingFeed.Claim claim) {

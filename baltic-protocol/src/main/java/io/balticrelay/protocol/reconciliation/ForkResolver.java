@@ -21,6 +21,10 @@ final class ForkResolver {
     this.nextSequence = Math.min(storedSequence + 1, head.sequence());
   }
 
+  long getNextSequence() {
+    return nextSequence;
+  }
+
   FeedSpan getNextSpan(long maxMessageCount) {
     return new FeedSpan(
         head, nextSequence, Math.min(head.sequence(), nextSequence + maxMessageCount - 1));

@@ -211,7 +211,7 @@ final class RangeVerifier {
       return;
     }
     ChannelLog.AppendResult result =
-        precedesMergedBranch(incoming.getRange(), first)
+        precedesMergedBranch(incoming.sender(), incoming.getRange(), first)
             ? ChannelLog.AppendResult.MISSING_PREDECESSOR
             : channel.appendRange(incoming.verified());
     if (result == null
@@ -267,7 +267,7 @@ final class RangeVerifier {
    * Returns whether {@code range} would precede a branch that it depends on. The log accepts any
    * dependency whose sequence number is below a floor, but a fork reuses such numbers.
    */
-  private boolean precedesMergedBranch(MessageRange range, FeedPosition first) {
+  private boolean precedesMergedBranch(ChannelPeer sender, MessageRange range, FeedPosition first) {
     Post post = range.posts().get(0);
     MessageHeader header = post.header();
     ChannelLog log = channel.getLog();
@@ -280,6 +280,7 @@ final class RangeVerifier {
       if (dependency.channel().equals(channel.getId())
           && floors.stream().anyMatch(floor -> sequence <= floor.sequence())
           && (isBranchExpected(range, dependency, floors)
+              || isCoveredBranchExpected(sender, range, dependency, floors)
               || isOfferedFloor(sequence, header, floors))
           && log.findMessage(range.author(), sequence, dependency.tag()) == null) {
         return true;
@@ -310,9 +311,30 @@ final class RangeVerifier {
         return true;
       }
     }
-    // The branch may be wholly pruned, so only an offer of its head shows that it will arrive. A
-    // head that is not below the range may be its successor.
-    long sequence = dependency.sequence();
+    // The branch may be wholly pruned, so only an offer of its head shows that it will arrive.
+    return isBranchHeadOffered(range, dependency.sequence());
+  }
+
+  /**
+   * Returns whether an excluded floor covers both {@code range} and {@code dependency}, and the
+   * latter is about to be fetched too. Its branch has no floor of its own, so only a comparison
+   * reveals its head. Repeatedly blocked ranges penalize {@code sender}, which ends that wait.
+   */
+  private boolean isCoveredBranchExpected(
+      ChannelPeer sender, MessageRange range, Dependency dependency, List<FeedFloor> floors) {
+    return dependency.timestampMillis() >= channel.getSinceMillis()
+        && floors.stream()
+            .anyMatch(
+                floor ->
+                    !floor.isPruned()
+                        && range.firstSequence() <= floor.sequence()
+                        && !channel.getLog().contains(floor.getPosition()))
+        && ((sender.isOpen() && !sender.isCompared() && !missingFeeds.isPenalized(sender))
+            || isBranchHeadOffered(range, dependency.sequence()));
+  }
+
+  /** A head whose {@code sequence} is not below {@code range} may be its successor. */
+  private boolean isBranchHeadOffered(MessageRange range, long sequence) {
     MissingFeed feed = missingFeeds.findFeed(range.author());
     return sequence < range.firstSequence()
         && (filter.isWithheld(range.author(), sequence)

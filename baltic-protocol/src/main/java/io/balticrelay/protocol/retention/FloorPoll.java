@@ -3,6 +3,7 @@ package io.balticrelay.protocol.retention;
 import io.balticrelay.protocol.channel.ChannelPeer;
 import io.balticrelay.protocol.message.FeedFloor;
 import io.balticrelay.protocol.message.FeedPosition;
+import io.balticrelay.protocol.message.MessageHeader;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -81,10 +82,23 @@ final class FloorPoll {
     return peerAnswers == null ? null : peerAnswers.get(index);
   }
 
+  /**
+   * Returns the answers on the position at {@code index}. A holder that cannot read the message
+   * makes it seem a fork, so its answer is omitted if two other holders have read it.
+   */
   List<FloorResponse.Answer> getAnswers(int index) {
     List<FloorResponse.Answer> positionAnswers = new ArrayList<>();
     answers.values().forEach(peerAnswers -> positionAnswers.add(peerAnswers.get(index)));
+    if (positionAnswers.stream().filter(answer -> answer.isHeld() && !isUnread(answer)).count()
+        > 1) {
+      positionAnswers.removeIf(FloorPoll::isUnread);
+    }
     return positionAnswers;
+  }
+
+  private static boolean isUnread(FloorResponse.Answer answer) {
+    return answer.clock() == MessageHeader.MAX_CLOCK
+        && answer.timestampMillis() == MessageHeader.MAX_CLOCK;
   }
 
   boolean hasAnswered(ChannelPeer peer) {

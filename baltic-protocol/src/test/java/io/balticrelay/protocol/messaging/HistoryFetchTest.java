@@ -3,8 +3,10 @@ package io.balticrelay.protocol.messaging;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.balticrelay.protocol.identity.DeviceClass;
+import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.protocol.message.VerifiedRange;
 import io.balticrelay.protocol.reconciliation.ResponseFrame;
+import io.balticrelay.protocol.reconciliation.SetStepFrame;
 import io.balticrelay.protocol.retention.FloorResponse;
 import io.balticrelay.protocol.wire.Frame;
 import io.balticrelay.protocol.wire.WireWriter;
@@ -75,6 +77,42 @@ class HistoryFetchTest extends RetentionFleet {
     fleet.advanceTime(10_000);
 
     assertThat(phone.getLog().getPostIds()).isEqualTo(expectedIds);
+  }
+
+  @Test
+  void fetchesNoPrunedMessageAgainIfOneOfThreeHoldersCannotReadIt() {
+    setRetention(1, 7);
+    postMessages(3);
+    List<VerifiedRange> oldRanges = author.getLog().getRanges();
+    postMessages(3);
+    skipDays(8);
+    List<FakeDevice> holders = new ArrayList<>();
+    while (holders.size() < 3) {
+      holders.add(fleet.addFollower(DeviceClass.LAPTOP));
+    }
+    FakeFleet.storeRanges(holders, oldRanges);
+    FakeDevice follower = laptops.get(1);
+    long position = follower.getLog().getAppendPosition();
+    FloorResponse.Answer unreadAnswer =
+        new FloorResponse.Answer(
+            true, MessageHeader.MAX_CLOCK, MessageHeader.MAX_CLOCK, null, false, 0);
+
+    follower.disconnect();
+    fleet.linkToAll(follower, holders);
+    holders.get(0).findLink(follower).filter =
+        frame ->
+            frame instanceof FloorResponse response
+                ? new FloorResponse(
+                    CHANNEL,
+                    response.id(),
+                    response.answers().stream()
+                        .map(answer -> answer.isHeld() ? unreadAnswer : answer)
+                        .toList(),
+                    response.proof())
+                : frame;
+    fleet.advanceTime(10_000);
+
+    assertThat(follower.getLog().getAppendPosition()).isEqualTo(position);
   }
 
   @Test
@@ -240,6 +278,122 @@ class HistoryFetchTest extends RetentionFleet {
     fleet.advanceTime(60_000);
 
     assertThat(phone.getLog().getPostIds()).isEqualTo(expectedIds);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 0", "4, 0", "1, 30", "4, 30"})
+  void fetchesCoveredBranchBeforeItsMergeAfterLoweredSince(int holderCount, int retentionDays) {
+    if (retentionDays > 0) {
+      setRetention(1, retentionDays);
+    }
+    long mergeId = createMergedFork(2, 3).get(3);
+    FakeDevice phone = addPhoneThatExcludesHistory(laptops.subList(0, holderCount));
+
+    phone.service.setSince(CHANNEL, 0);
+    fleet.advanceTime(10_000);
+
+    assertThat(phone.getLog().getPostIds()).hasSize(6).endsWith(mergeId);
+    assertThat(phone.getStatus().isCaughtUp()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void fetchesSlowCoveredBranchBeforeItsMergeAfterLoweredSince(int holderCount) {
+    for (int count = 0; count < 20; count++) {
+      author.service.postMessage(CHANNEL, fleet.createPost(64_000), failure -> {});
+      fleet.advanceTime(500);
+    }
+    long mergeId = createMergedFork(1, 22).get(22);
+    FakeDevice phone = addPhoneThatExcludesHistory(laptops.subList(0, holderCount));
+    phone.links.forEach(link -> link.reverse.bulkBytesPerMilli = 24);
+
+    phone.service.setSince(CHANNEL, 0);
+    fleet.advanceTime(180_000);
+
+    assertThat(phone.getLog().getPostIds()).hasSize(44).endsWith(mergeId);
+  }
+
+  @Test
+  void fetchesForkIfEachResponseArrivesAfterItsTimeout() {
+    createMergedFork(1_000, 1_001);
+    FakeDevice phone = fleet.addFollower(DeviceClass.PHONE);
+
+    fleet.linkDevices(phone, author);
+    author.findLink(phone).bulkBytesPerMilli = BULK_BYTES_PER_MILLI;
+    fleet.advanceTime(600_000);
+
+    assertThat(phone.getLog().getMessageCount()).isEqualTo(2_002);
+    assertThat(phone.getStatus().isCaughtUp()).isTrue();
+  }
+
+  @Test
+  void fetchesMergeAfterLoweredSinceIfItsHolderCompletesNoComparison() {
+    List<Long> mainIds = createMergedFork(2, 3);
+    FakeDevice phone = addPhoneThatExcludesHistory(List.of(author));
+    author.findLink(phone).filter = frame -> frame instanceof SetStepFrame ? null : frame;
+
+    phone.service.setSince(CHANNEL, 0);
+    fleet.advanceTime(20_000);
+
+    assertThat(phone.getLog().getPostIds()).isEqualTo(mainIds);
+  }
+
+  @Test
+  void fetchesMergeAfterLoweredSinceIfItsHolderLacksTheCoveredBranch() {
+    List<Long> mainIds = createMergedFork(2, 3);
+    FakeDevice holder = fleet.addFollower(DeviceClass.LAPTOP);
+    holder
+        .getLog()
+        .addFloor(
+            addPhoneThatExcludesHistory(List.of(author)).getLog().getFloors(author.id).get(0),
+            false);
+    FakeFleet.storeRanges(
+        List.of(holder),
+        author.getLog().getRanges().stream()
+            .filter(verified -> mainIds.contains(verified.range().posts().get(0).id()))
+            .toList());
+    assertThat(holder.getLog().getPostIds()).isEqualTo(mainIds);
+    fleet.advanceTime(20_000);
+    FakeDevice phone = addPhoneThatExcludesHistory(List.of(holder));
+
+    phone.service.setSince(CHANNEL, 0);
+    fleet.advanceTime(10_000);
+
+    assertThat(phone.getLog().getPostIds()).isEqualTo(mainIds);
+    assertThat(phone.getStatus().isCaughtUp()).isTrue();
+  }
+
+  @Test
+  void fetchesMergeAndLivePostAfterLoweredSinceIfTheCoveredBranchIsNeverSent() {
+    List<Long> mainIds = createMergedFork(2, 3);
+    long sideId = laptops.get(1).getLog().getPostIds().get(0);
+    FakeDevice phone = addPhoneThatExcludesHistory(List.of(author));
+    author.findLink(phone).filter =
+        frame ->
+            frame instanceof ResponseFrame response
+                    && response.ranges().stream()
+                        .anyMatch(range -> range.posts().get(0).id() == sideId)
+                ? ResponseFrame.createRefusal(
+                    CHANNEL, response.requestId(), ResponseFrame.Status.RETRY, 1_000)
+                : frame;
+
+    phone.service.setSince(CHANNEL, 0);
+    long liveId = author.postMessage();
+    fleet.advanceTime(2_000);
+    assertThat(phone.getLog().getPostIds()).contains(liveId);
+    fleet.advanceTime(30_000);
+
+    assertThat(phone.getLog().getPostIds()).containsAll(mainIds).doesNotContain(sideId);
+  }
+
+  private FakeDevice addPhoneThatExcludesHistory(List<FakeDevice> holders) {
+    skipDays(2);
+    FakeDevice phone = fleet.addFollower(DeviceClass.PHONE);
+    phone.service.setSince(CHANNEL, getWallTimeMillis() - DAY_MILLIS);
+    fleet.linkToAll(phone, holders);
+    fleet.advanceTime(30_000);
+    assertThat(phone.getLog().getPostIds()).isEmpty();
+    return phone;
   }
 
   /** Returns a follower that has requested from {@code holder} what its other peers have pruned. */
