@@ -9,6 +9,7 @@ import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.BiPredicate;
 
@@ -38,6 +39,9 @@ final class DependencyEvidence {
   private final StateStore state;
   private final Map<MemberId, Candidate> candidates = new LinkedHashMap<>();
   private final Map<MemberId, Dependency> dependencies = new LinkedHashMap<>();
+
+  /** For each author, the highest live dependency above a candidate that is still missing. */
+  private final Map<MemberId, Candidate> nextCandidates = new LinkedHashMap<>();
 
   /** The evidence that an operator has erased. Later headers and statements may repeat it. */
   private final Map<MemberId, Dependency> forgotten = new LinkedHashMap<>();
@@ -84,9 +88,8 @@ final class DependencyEvidence {
             : dependency.sequence() > previous.dependency().sequence()
                 && (isFromBacklog || !isMissing(author, previous.dependency()));
     Dependency erased = forgotten.get(author);
-    if (isUseful
-        && (erased == null || dependency.sequence() > erased.sequence())
-        && isMissing(author, dependency)) {
+    boolean isErased = erased != null && dependency.sequence() <= erased.sequence();
+    if (isUseful && !isErased && isMissing(author, dependency)) {
       int delayMillis = isFromBacklog ? BACKLOG_DELAY_MILLIS : LIVE_DELAY_MILLIS;
       Dependency merged =
           previous != null && isMissing(author, previous.dependency())
@@ -101,6 +104,17 @@ final class DependencyEvidence {
           author,
           new Candidate(
               mergeDependencies(previous.dependency(), dependency), previous.dueMillis()));
+    } else if (previous != null
+        && !isErased
+        && dependency.sequence()
+            > nextCandidates.getOrDefault(author, previous).dependency().sequence()
+        && isMissing(author, dependency)) {
+      Dependency lower = nextCandidates.getOrDefault(author, previous).dependency();
+      nextCandidates.put(
+          author,
+          new Candidate(
+              mergeDependencies(lower, dependency), context.getTimeMillis() + LIVE_DELAY_MILLIS));
+      putCandidate(author, previous); // Writes both.
     }
   }
 
@@ -145,6 +159,7 @@ final class DependencyEvidence {
     forgotten.putAll(dependencies);
     dependencies.clear();
     candidates.clear();
+    nextCandidates.clear();
     writeState();
   }
 
@@ -153,6 +168,9 @@ final class DependencyEvidence {
     isDirty |=
         dependencies.entrySet().removeIf(entry -> !isMissing(entry.getKey(), entry.getValue()));
     candidates.entrySet().removeIf(entry -> resolveCandidate(entry.getKey(), entry.getValue()));
+    nextCandidates
+        .entrySet()
+        .removeIf(entry -> candidates.putIfAbsent(entry.getKey(), entry.getValue()) == null);
     dependencies.forEach(
         (author, dependency) -> {
           if (!isOffered(author, dependency)) {
@@ -187,9 +205,12 @@ final class DependencyEvidence {
     if (isDirty || (candidates.isEmpty() ? hasWrittenCandidate : hasUnwrittenCandidate)) {
       // No message is in flight across a restart, so the next process takes candidates as evidence.
       Map<MemberId, Dependency> entries = new LinkedHashMap<>(dependencies);
-      candidates.forEach(
-          (author, candidate) ->
-              entries.merge(author, candidate.dependency(), DependencyEvidence::mergeDependencies));
+      for (Map<MemberId, Candidate> pending : List.of(candidates, nextCandidates)) {
+        pending.forEach(
+            (author, candidate) ->
+                entries.merge(
+                    author, candidate.dependency(), DependencyEvidence::mergeDependencies));
+      }
       isDirty = !tryWriteDependencies(STATE_KEY, entries);
       hasWrittenCandidate = !candidates.isEmpty();
       hasUnwrittenCandidate = false;

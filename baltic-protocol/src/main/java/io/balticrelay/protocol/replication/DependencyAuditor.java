@@ -70,6 +70,9 @@ final class DependencyAuditor {
 
   private final Map<ChannelId, FeedWriter> writers;
 
+  /** Whether {@link #unresolved} has gained an entry since its last write. */
+  private boolean hasUnwrittenEntry;
+
   /** The first message that may have been posted after the loss of a dependency. */
   private static final class SequenceBound {
     /** Zero until that message is signed. */
@@ -218,6 +221,7 @@ final class DependencyAuditor {
     unresolved
         .computeIfAbsent(dependency.channel(), unused -> new LinkedHashMap<>())
         .merge(dependency.tag(), new Entry(dependency, bound), Entry::mergeEntry);
+    hasUnwrittenEntry = true;
     storedValue.markDirty();
   }
 
@@ -245,6 +249,12 @@ final class DependencyAuditor {
     nextBounds.remove(alias);
     storedValue.markDirty();
     resolveDependencies(channel, range);
+    if (hasUnwrittenEntry) {
+      // Once the range is saved, no draft restores its dependencies after a restart.
+      hasUnwrittenEntry = false;
+      limitDependencies();
+      storedValue.writeWithoutSync();
+    }
   }
 
   /** Takes an own range that has been appended, which saves searching the log for its posts. */
@@ -377,6 +387,7 @@ final class DependencyAuditor {
   }
 
   void flush() {
+    hasUnwrittenEntry = false;
     limitDependencies();
     storedValue.flush();
     storedNamingChannels.flush();

@@ -92,6 +92,44 @@ class DependencyEvidenceTest {
     assertThat(getJobsState()).isEqualTo(SyncState.BEHIND);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsLaterDependencyOfALiveHeaderWhileAnEarlierOneIsMissing(boolean isRestarted) {
+    reader.service.followChannel(JOBS);
+    fleet.linkDevices(reader, chatHolders.get(1));
+    postJobAndChat(true);
+    FakeDevice firstJobHolder = fleet.addDevice(DeviceClass.PHONE);
+    firstJobHolder.service.followChannel(JOBS);
+    jobHolders
+        .get(0)
+        .store
+        .openLog(JOBS)
+        .getRanges()
+        .forEach(firstJobHolder.store.openLog(JOBS)::appendRange);
+    assertThat(firstJobHolder.store.openLog(JOBS).getMessageCount()).as("copied jobs").isEqualTo(1);
+    fleet.linkToAll(author, chatHolders);
+    fleet.linkToAll(author, jobHolders);
+    author.service.postMessage(JOBS, fleet.createPost(10), failure -> {});
+    fleet.advanceTime(3_000);
+    author.postMessage();
+    fleet.advanceTime(2_000);
+    author.disconnect();
+    if (isRestarted) {
+      reader.restartProcess();
+      reader.service.followChannel(CHAT);
+      reader.service.followChannel(JOBS);
+    }
+
+    fleet.linkDevices(reader, firstJobHolder);
+    fleet.advanceTime(30_000);
+
+    assertThat(reader.store.openLog(JOBS).getMessageCount()).isEqualTo(1);
+    assertThat(getJobsState()).isEqualTo(SyncState.BEHIND);
+    fleet.linkDevices(reader, jobHolders.get(0));
+    fleet.advanceTime(20_000);
+    assertThat(getJobsState()).isEqualTo(SyncState.CURRENT);
+  }
+
   @Test
   void savedLengthKeepsTheTimestampOfALowerDependency() {
     postJobAndChat(true);

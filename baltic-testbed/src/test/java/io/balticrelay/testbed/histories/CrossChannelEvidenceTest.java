@@ -6,6 +6,7 @@ import io.balticrelay.node.ChannelProgress;
 import io.balticrelay.node.RetentionPolicies;
 import io.balticrelay.protocol.channel.FetchPriority;
 import io.balticrelay.protocol.channel.SyncState;
+import io.balticrelay.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -77,6 +78,52 @@ class CrossChannelEvidenceTest {
   }
 
   @Test
+  void deviceStreamOrdersAuthorOf33ChannelsAboveSince() {
+    assertDeviceOrderAboveSince(33);
+  }
+
+  @Test
+  @ExpectedFailure("a post inherits no dependencies if its predecessors have more than 32")
+  void deviceStreamOrdersAuthorOf34ChannelsAboveSince() {
+    assertDeviceOrderAboveSince(34);
+  }
+
+  /** Only a post that {@code since} excludes depends directly on the post in {@code jobs}. */
+  private void assertDeviceOrderAboveSince(int channelCount) {
+    for (int index = world.channels.size(); index < channelCount; index++) {
+      ModelChannel other = new ModelChannel("other-" + index, null);
+      world.channels.add(other);
+      jobFollowers.forEach(device -> followChannel(device, other, 0));
+      postMessage(other, 5_000);
+    }
+    ModelPost predecessor = postMessage(jobs, 5_000);
+    postMessage(chat, 5_000);
+    startChatHolder();
+    world.runFor(60_000);
+    long sinceMillis = world.getTimeMillis() - 10_000;
+    ModelPost successor = postMessage(chat, 5_000);
+    stopJobFollowers();
+    reader.startProcess(true);
+    followChannel(reader, chat, sinceMillis);
+    followChannel(reader, jobs, 0);
+    reader.bringOnline();
+    world.runFor(60_000);
+    reader.application.deviceReader.readToEnd();
+
+    assertThat(getProgress(chat).messageCount()).isEqualTo(1);
+    assertThat(reader.application.deviceReader.deliveredPosts.stream())
+        .as("posts delivered before post %d", predecessor.index)
+        .isEmpty();
+
+    jobFollowers.get(0).bringOnline();
+    world.runFor(60_000);
+    reader.application.deviceReader.readToEnd();
+    assertThat(reader.application.deviceReader.deliveredPosts.stream())
+        .containsExactly(predecessor.index, successor.index);
+    assertThat(world.violations).isEmpty();
+  }
+
+  @Test
   void postThatWasSavedAfterItsNamingIsEvidence() {
     postMessage(jobs, 0);
     postMessage(chat, 5_000);
@@ -85,6 +132,56 @@ class CrossChannelEvidenceTest {
     startReader();
 
     assertBehindUntilHolderReturns();
+  }
+
+  @Test
+  void deviceStreamDeliversSuccessorOfARetryWhoseAuthorIsRestarted() throws IOException {
+    saveSuccessorOfARetryAndKillAuthor();
+
+    jobFollowers.forEach(Device::bringOnline);
+
+    assertDeviceStreamHasAllPosts();
+  }
+
+  @Test
+  @ExpectedFailure("only its author can replace a dependency on a retry's draft by the original")
+  void deviceStreamDeliversSuccessorOfARetryWhoseAuthorStaysOffline() throws IOException {
+    saveSuccessorOfARetryAndKillAuthor();
+
+    jobFollowers.get(0).bringOnline();
+
+    assertDeviceStreamHasAllPosts();
+  }
+
+  /** The retries stay drafts, because the author has evidence of their offline originals. */
+  private void saveSuccessorOfARetryAndKillAuthor() throws IOException {
+    List<ModelPost> originals = List.of(postMessage(jobs, 5_000), postMessage(jobs, 5_000));
+    postMessage(chat, 5_000);
+    for (Device device : List.of(chatHolder, world.devices.get(5), reader)) {
+      device.bringOnline();
+      followChannel(device, chat, 0);
+    }
+    world.runFor(30_000);
+    stopJobFollowers();
+    author.replaceStore(false);
+    author.bringOnline();
+    world.runFor(30_000);
+    for (ModelPost original : originals) {
+      world.awaitResult(author.application.submitPosts(List.of(original)));
+      ModelPost successor = postMessage(chat, 0);
+      for (int count = 0; count < 1_000 && successor.savedMillis > world.getTimeMillis(); count++) {
+        world.runFor(10);
+      }
+      assertThat(successor.savedMillis).isLessThanOrEqualTo(world.getTimeMillis());
+    }
+    author.killProcess();
+  }
+
+  private void assertDeviceStreamHasAllPosts() {
+    world.runFor(90_000);
+    StreamReader stream = jobFollowers.get(0).application.deviceReader;
+    stream.readToEnd();
+    assertThat(stream.deliveredPosts.stream()).hasSameSizeAs(world.posts);
   }
 
   @Test
