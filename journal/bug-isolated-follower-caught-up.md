@@ -12,3 +12,4 @@ overdue: the channel is not settled, and the claim is withdrawn until a link or 
 for 28 s, so the last follower can lose the claim for some seconds. Posts do not wait for this beyond their own timeouts.
 
 **Test.** `IsolatedFollowerTest`. The workload was not run again at that size.
+`#onlyFollowerIsCaughtUpWithoutADirectoryReply` shows the cost, as an expected failure. That member gets no reply, like the one that lacks messages.

@@ -13,3 +13,4 @@ waited for the absent source, which takes an hour online.
 **Limit.** A faulty source that delivers a range, never retracts and leaves still delays `caughtUp` by that hour. It cannot be told from a correct one.
 
 **Tests.** `BacklogEvidenceTest#retainsNoHeadOfASourceThatKeepsRetractingHeads`, and the seed in `RandomFaultRunTest`.
+`BacklogEvidenceTest#becomesCurrentAfterItsOnlySourceHasAnnouncedAFalseHeadAndLeft` shows the limit, as an expected failure.

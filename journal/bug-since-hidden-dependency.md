@@ -11,3 +11,5 @@
 - **Cost.** 3 bytes in each header, about 21 more for each other channel that the author has posted in, and about 7 for each direct
   dependency, computed from the encoding. An author in more than 33 channels repeats nothing, and its readers keep the old rule.
 - **Tests.** `FloorOrderTest#holdsMessageForDependencyOfExcludedPredecessor`, `FrontierTest#postRepeatsTheDependenciesOfItsPredecessor`.
+  The old rule has two expected failures: `CrossChannelEvidenceTest#deviceStreamOrdersAuthorOf34ChannelsAboveSince`, which passes with 33 channels, and
+  `FloorOrderTest#ordersMessagesOfAnEarlierReleaseAboveTwoFloorsAgainstTheirTimestamps`.

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.balticrelay.node.identity.Authority;
 import io.balticrelay.node.identity.DeviceIdentity;
 import io.balticrelay.protocol.identity.DeviceClass;
+import io.balticrelay.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -53,6 +54,20 @@ class FloorOrderTest {
     author.signWithFrontier("chat", 900);
     author.signWithFrontier("jobs", 2);
     author.signWithFrontier("jobs", 3);
+    for (String channel : List.of("chat", "jobs")) {
+      author.storeExcludedFloor(channel, 0);
+      author.storeLastRange(channel);
+    }
+    assertThat(readDeviceStream()).containsExactly("900", "3");
+  }
+
+  @Test
+  @ExpectedFailure("a header of an earlier release inherits no dependencies, so timestamps decide")
+  void ordersMessagesOfAnEarlierReleaseAboveTwoFloorsAgainstTheirTimestamps() throws Exception {
+    author.signMessages("chat", 1);
+    author.signWithoutDependencies("chat", 900);
+    author.signMessages("jobs", 2);
+    author.signWithoutDependencies("jobs", 3);
     for (String channel : List.of("chat", "jobs")) {
       author.storeExcludedFloor(channel, 0);
       author.storeLastRange(channel);

@@ -86,6 +86,13 @@ final class LogFixture {
     appendPosts(channel, posts);
   }
 
+  /** Signs a message as earlier releases did if no other channel had advanced since the last. */
+  void signWithoutDependencies(String channel, long timestamp) {
+    MessageHeader header = new MessageHeader(timestamp, timestamp, List.of());
+    ByteBuffer payload = ByteBuffer.wrap(encodeText(String.valueOf(timestamp)));
+    appendPosts(channel, List.of(new Post(timestamp, header, payload)));
+  }
+
   /** Signs one message as the node does: with direct and inherited, timed dependencies. */
   void signWithFrontier(String channel, long timestamp) {
     List<Dependency> frontier = new ArrayList<>();

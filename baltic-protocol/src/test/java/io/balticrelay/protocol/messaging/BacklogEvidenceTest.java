@@ -11,6 +11,8 @@ import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.FeedPosition;
 import io.balticrelay.protocol.message.VerifiedRange;
 import io.balticrelay.protocol.reconciliation.PreviewRequestFrame;
+import io.balticrelay.protocol.reconciliation.ResponseFrame;
+import io.balticrelay.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -252,6 +254,37 @@ class BacklogEvidenceTest {
     fleet.linkToAll(phone, laptops.subList(1, 4));
     fleet.advanceTime(30_000);
 
+    assertThat(phone.getStatus().syncState()).isEqualTo(SyncState.CURRENT);
+  }
+
+  @Test
+  void becomesCurrentFromOtherHoldersAfterItsOnlySourceHasLeft() {
+    startSlowFetchOfSingleMessages(laptops.subList(0, 1));
+
+    assertCurrentAfterSourceHasLeft();
+  }
+
+  @Test
+  @ExpectedFailure("a false head of an absent source that has delivered is retained for an hour")
+  void becomesCurrentAfterItsOnlySourceHasAnnouncedAFalseHeadAndLeft() {
+    startSlowFetchOfSingleMessages(laptops.subList(0, 1));
+    FeedPosition falseHead = new FeedPosition(new MemberId(1), 1_000, 1, 1);
+
+    laptops.get(0).findLink(phone).sendFrame(new IHaveFrame(CHANNEL, List.of(falseHead), 0));
+
+    assertCurrentAfterSourceHasLeft();
+  }
+
+  /** The source sends no response for 15 s, and is then replaced by the other holders. */
+  private void assertCurrentAfterSourceHasLeft() {
+    laptops.get(0).findLink(phone).filter = frame -> frame instanceof ResponseFrame ? null : frame;
+    fleet.advanceTime(15_000);
+    laptops.get(0).disconnect();
+    fleet.linkToAll(phone, laptops.subList(1, 4));
+    fleet.advanceTime(60_000);
+
+    assertThat(phone.getLog().getMessageCount())
+        .isEqualTo(laptops.get(1).getLog().getMessageCount());
     assertThat(phone.getStatus().syncState()).isEqualTo(SyncState.CURRENT);
   }
 

@@ -12,6 +12,7 @@ import io.balticrelay.protocol.overlay.NatType;
 import io.balticrelay.protocol.signaling.Offer;
 import io.balticrelay.testbed.workload.Event;
 import io.balticrelay.testbed.workload.Micros;
+import io.balticrelay.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -63,6 +64,22 @@ class IsolatedFollowerTest {
 
       assertThat(getCrewStatus(simulation, phone).messageCount()).isEqualTo(10);
       assertThat(getCrewStatus(simulation, phone).isCaughtUp()).isTrue();
+    }
+  }
+
+  /** No reply distinguishes this from {@link #isNotCaughtUpWhileItCannotFindOrReachACarrier}. */
+  @Test
+  @ExpectedFailure("only a directory's reply shows that no other carrier is online")
+  void onlyFollowerIsCaughtUpWithoutADirectoryReply() {
+    scenario.addOnline(1, phone, Event.Disk.INTACT);
+    try (Simulation simulation = createSimulation(scenario)) {
+      runUntil(simulation, 0);
+      simulation.setInterceptor(
+          (sender, receiver, frame) -> frame instanceof SearchReply ? FrameInterceptor.DROP : 0);
+
+      runUntil(simulation, FAULT_END_SECONDS);
+
+      assertThat(getCrewStatus(simulation, phone).isCaughtUp()).as("isCaughtUp").isTrue();
     }
   }
 
