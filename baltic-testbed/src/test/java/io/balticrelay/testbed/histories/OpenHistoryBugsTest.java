@@ -15,7 +15,7 @@ class OpenHistoryBugsTest {
   private static final Duration SEED_TIMEOUT = Duration.ofMinutes(2);
 
   @ParameterizedTest(name = "seed {0}: {1}")
-  @CsvSource({"1000000004250, plaintext", "1000000008149, held_back"})
+  @CsvSource({"1000000008149, held_back"})
   @ExpectedFailure("a random history breaks a promise")
   void historyKeepsThePromises(long seed, String knownViolation) {
     assertNoViolation(seed, knownViolation);
@@ -24,6 +24,7 @@ class OpenHistoryBugsTest {
   /** These seeds failed on earlier commits, and may pass only because the timing has changed. */
   @ParameterizedTest(name = "seed {0}: {1}")
   @CsvSource({
+    "1000000004250, plaintext",
     "1000000002017, order",
     "1000000002231, unsaved",
     "1000000004020, a read that waits for an unreadable log",
