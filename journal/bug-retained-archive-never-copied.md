@@ -9,6 +9,9 @@
   every archive, as any carrier does, including one with older messages. Each request costs one read for each author.
 - **Still open.** An archive recruits nobody while it holds a message that is older than the period, or of release 0.1.0. That is usual for
   a channel that was active for longer than its period. `baltic retire` copies such a log.
+- **Regression, open.** A tester, a model, found that a recruited replica recruits another after a restart without the age check, so posts with a period of 10 days
+  were readable on day 27 (`operator/recruited_replica_renews_retention`). The fix stays, because the loss was worse. Applying the check to replicas
+  was rejected by reading: they would no longer copy the unexpired messages of a log that also has an old one.
 - **Test.** `RetainedArchiveTest`; its expected failure is the open case.
 
 These options were rejected by reading, and not built:

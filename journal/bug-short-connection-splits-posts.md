@@ -5,11 +5,11 @@
 - **Cause:** a private draft is encrypted only after a roster check, which takes 8 s after connecting, and about 3 s after a carrier's death.
   A later post in another channel depends on that draft, but was published and saved at once.
 - **Fix:** `PrivateDraftBarrier`. A post is not sequenced while it names a private draft that has no key, or whose key has not spread.
-- **The wait ends** once the private channel has sequenced nothing for 40 s online. That time accumulates over the connections of a process, so
+- **The wait ends** once the private channel has sequenced nothing for 40 s online. That time accumulates over connections and [restarts](bug-private-draft-blocks-short-sessions.md), so
   [short connections](bug-short-connections-never-save.md) still save open posts. It is counted for the private channel, so a stalled one costs
   it once. A channel whose log is not writable, or lacks own messages, delays no other.
 - **Cost:** a post that follows a private one waits for that one's roster check. A device that only connects for less than 8 s saves such a
-  post after 40 s online, and never if its process also restarts before that. No format changes.
+  post after 40 s online. No format changes.
 - **Tests:** `PrivateDraftBarrierTest`. The script required delivery after 5 s online even of an unsaved post, which the first option below shows
   to need a leak. It now requires delivery of the post once it is `saved`, and `saved` within a connection of 12 s.
 

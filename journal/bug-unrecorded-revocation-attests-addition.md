@@ -7,7 +7,7 @@
 - **Fix:** a member's attestation ends with its wall time. The authority's attestation does not cover an addition that an earlier one of a member lacks.
   The members' attestations then decide, as they do without the authority's.
 - **Cost:** 8 bytes in each attestation, which earlier builds ignore. Members [split](bug-revocation-splits-members.md) if one has missed an addition, and its
-  clock lags the authority's by more than the time from the revocation to its return, or if it signs a false time. That discloses and loses nothing.
+  clock, [like its neighbors'](bug-slow-clock-voids-attested-addition.md), lags the authority's by more than the time from the revocation to its return, or if it signs a false time. That discloses and loses nothing.
 - **Tests:** `RosterChangeTest#attestationAfterAnUnrecordedRevocationAddsNobody` and `#authorityAttestationCountsOnlyIfItPrecedesThatOfAMember`.
 - **Rejected, by reasoning:** a nonce in the revocation needs no clock, but changes a format that every release verifies. Refusing an attestation that
   arrives after a roster check splits the members whenever the revoking node is offline.

@@ -98,7 +98,7 @@ final class PrivateChannel {
             id,
             statements,
             engine.authenticator,
-            engine.scheduler::getWallTimeMillis,
+            () -> engine.protocol.getMessaging().getLatestTimeMillis(),
             this::completeFirstRoster);
     try {
       // The attestation must have the roster that a lost store had.

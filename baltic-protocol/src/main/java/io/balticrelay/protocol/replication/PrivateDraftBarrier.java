@@ -2,6 +2,7 @@ package io.balticrelay.protocol.replication;
 
 import io.balticrelay.protocol.channel.Channel;
 import io.balticrelay.protocol.channel.NodeContext;
+import io.balticrelay.protocol.context.StoredValue;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.message.Post;
 import java.util.Collection;
@@ -13,7 +14,7 @@ import java.util.Collection;
  */
 final class PrivateDraftBarrier {
   /**
-   * The time online, over all connections, after which a channel that sequences no draft stops
+   * The time online, over all processes, after which a channel that sequences no draft stops
    * delaying others. It covers a roster check's 8 s online and its 30 s for an unresponsive peer.
    */
   private static final int TIMEOUT_SECONDS = 40;
@@ -27,6 +28,7 @@ final class PrivateDraftBarrier {
   private boolean isKeySpread;
 
   private int stallSeconds;
+  private final StoredValue storedStallSeconds;
 
   /** Takes the channel's {@code drafts} and {@code draftIndex}, which its writer updates. */
   PrivateDraftBarrier(Channel channel, Collection<Post> drafts, DraftIndex draftIndex) {
@@ -34,6 +36,10 @@ final class PrivateDraftBarrier {
     this.context = channel.getContext();
     this.drafts = drafts;
     this.draftIndex = draftIndex;
+    storedStallSeconds =
+        new StoredValue(
+            context, "barrier-" + channel.getId(), writer -> writer.writeByte(stallSeconds));
+    storedStallSeconds.readEntries(reader -> stallSeconds = reader.readByte());
   }
 
   /** Returns whether any post may have to wait. A channel with a failed log delays no other. */
@@ -73,15 +79,26 @@ final class PrivateDraftBarrier {
   }
 
   void restartTimeout() {
-    stallSeconds = 0;
+    setStallSeconds(0);
+  }
+
+  /** Needs no sync: after a power loss, an older value only changes the length of one wait. */
+  private void setStallSeconds(int seconds) {
+    if (seconds != stallSeconds) {
+      stallSeconds = seconds;
+      storedStallSeconds.markDirty();
+      storedStallSeconds.writeWithoutSync();
+    }
   }
 
   /** Called once a second. */
   void runMaintenance() {
     if (drafts.isEmpty()) {
       restartTimeout();
-    } else if (stallSeconds < TIMEOUT_SECONDS && context.hasResponsiveLink()) {
-      stallSeconds++;
+    } else if (stallSeconds < TIMEOUT_SECONDS
+        && context.getPrivacyPolicy().isPrivate(channel.getId())
+        && context.hasResponsiveLink()) {
+      setStallSeconds(stallSeconds + 1);
     }
   }
 }

@@ -127,6 +127,21 @@ class PrivateDraftBarrierTest {
     assertThat(receipt.saved()).isCompleted();
   }
 
+  @Test
+  void repeatedShortProcessesSaveAnOpenPostAfterTheBarrierTimeout() throws IOException {
+    author.setDisconnected(true);
+    postText(channel, "private1");
+    world.awaitResult(postText("open", "open2").stored());
+    for (int processCount = 0; processCount < 14; processCount++) {
+      author.killProcess();
+      world.runFor(SETTLE_MILLIS);
+      author.bringOnline();
+      world.runFor(SHORT_CONNECTION_MILLIS);
+    }
+
+    assertThat(countUnsavedOpenPosts()).isZero();
+  }
+
   private String createPrivateChannel(String label) {
     String name = world.awaitResult(reader.getNode().createPrivateChannel(label));
     world.awaitResult(reader.getNode().addChannelMember(name, author.id));

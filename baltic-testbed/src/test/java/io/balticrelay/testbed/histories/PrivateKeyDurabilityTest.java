@@ -405,6 +405,16 @@ class PrivateKeyDurabilityTest {
   }
 
   @Test
+  void returningMemberWithASlowClockAcceptsAnAttestedAddition() {
+    addNewcomerWhileMemberIsOffline();
+    member.setClockError(-3_600_000);
+
+    revokeCreator(newcomer);
+
+    assertReturningMemberAcceptsNewcomer();
+  }
+
+  @Test
   @ExpectedFailure(
       "a node that does not carry the channel has no roster for the authority to attest")
   void returningMemberAcceptsAnAdditionThatTheRevokingNodeLacked() throws IOException {
