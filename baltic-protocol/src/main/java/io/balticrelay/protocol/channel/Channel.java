@@ -2,6 +2,7 @@ package io.balticrelay.protocol.channel;
 
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.message.Dependency;
 import io.balticrelay.protocol.message.FeedFloor;
 import io.balticrelay.protocol.message.FeedPosition;
 import io.balticrelay.protocol.message.VerifiedRange;
@@ -15,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The state of one carried channel that broadcast, catch-up and replication share. */
 public final class Channel {
+  /** Limits the linear search of {@link #lacksMessage}, which each state update may repeat. */
+  private static final int MAX_TAG_SCAN_COUNT = 1_024;
+
   /** The start of the history of a carrier that fetches nothing. */
   public static final long NO_HISTORY = Long.MAX_VALUE;
 
@@ -304,6 +308,23 @@ public final class Channel {
   public long getFeedEnd(MemberId author) {
     FeedFloor floor = findHighestFloor(author);
     return Math.max(getFeedLength(author), floor == null ? 0 : floor.sequence());
+  }
+
+  /**
+   * Returns whether {@code dependency} is above the feed's end, or on a branch that the log lacks.
+   * Only the sequence number counts for a saved length, whose tag is 0, and if retention, {@code
+   * since} or damage may have removed the message.
+   */
+  public boolean lacksMessage(MemberId author, Dependency dependency) {
+    long scanCount = getFeedEnd(author) - dependency.sequence() + 1;
+    return scanCount <= 0
+        || (dependency.tag() != 0
+            && scanCount <= MAX_TAG_SCAN_COUNT
+            && !hasRetentionPolicy
+            && getSinceMillis() == 0
+            && findHighestFloor(author) == null
+            && getLog().getDamagedFeedLength(author) == 0
+            && getLog().findMessage(author, dependency.sequence(), dependency.tag()) == null);
   }
 
   /** Returns the number of acknowledgements that this device has sent since the opening. */

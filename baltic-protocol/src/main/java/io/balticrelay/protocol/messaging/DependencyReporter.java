@@ -265,6 +265,9 @@ final class DependencyReporter {
     /** A length has no timestamp, so it does not replace a dependency under {@code since}. */
     private final Set<ChannelId> reportedLengthAliases = new HashSet<>();
 
+    /** Limits the lookups of tags in a channel to the newest header that names it. */
+    private final Set<ChannelId> checkedAliases = new HashSet<>();
+
     Report(Channel source, MemberId author, boolean isBacklog, Predicate<ChannelId> isTarget) {
       this.source = source;
       this.author = author;
@@ -291,6 +294,10 @@ final class DependencyReporter {
         }
         saved.forEach(dependency -> addDependency(dependency, reportedDependencyAliases));
         addLengths(HeaderExtension.getSavedLengths(header));
+        if (header != null) {
+          header.dependencies().forEach(named -> checkedAliases.add(named.channel()));
+        }
+        saved.forEach(named -> checkedAliases.add(named.channel()));
       }
     }
 
@@ -330,9 +337,15 @@ final class DependencyReporter {
               && !id.equals(source.getId())
               && isTarget.test(id)
               && target.getChannel().getRole() == Channel.Role.FOLLOWER
-              && dependency.sequence() > target.getChannel().getFeedLength(author)
+              && isMissing(target.getChannel(), dependency)
           ? target
           : null;
+    }
+
+    private boolean isMissing(Channel target, Dependency dependency) {
+      return dependency.sequence() > target.getFeedLength(author)
+          || (!checkedAliases.contains(dependency.channel())
+              && target.lacksMessage(author, dependency));
     }
   }
 }

@@ -121,8 +121,14 @@ final class DependencyEvidence {
   private void putCandidate(MemberId author, Candidate candidate) {
     candidates.put(author, candidate);
     hasUnwrittenCandidate = true;
-    if (channel.getPeers().isEmpty() && candidates.size() <= MAX_PROMPT_WRITE_COUNT) {
+    if (candidates.size() > MAX_PROMPT_WRITE_COUNT) {
+      return;
+    } else if (channel.getPeers().isEmpty()) {
       writeState(); // The message is not in flight.
+    } else {
+      // The write survives a kill. The next tick repeats it with a sync, also after a failure.
+      tryWriteWithoutSync(STATE_KEY, collectDependencies());
+      hasWrittenCandidate = true;
     }
   }
 
@@ -144,7 +150,7 @@ final class DependencyEvidence {
 
   private boolean isMissing(MemberId author, Dependency dependency) {
     return dependency.timestampMillis() >= channel.getSinceMillis()
-        && dependency.sequence() > channel.getFeedEnd(author)
+        && channel.lacksMessage(author, dependency)
         && !isReleased.test(author, dependency)
         && !context.getOverlay().isRevoked(author);
   }
@@ -203,21 +209,30 @@ final class DependencyEvidence {
   private void writeState() {
     isForgottenDirty = isForgottenDirty && !tryWriteDependencies(FORGOTTEN_KEY, forgotten);
     if (isDirty || (candidates.isEmpty() ? hasWrittenCandidate : hasUnwrittenCandidate)) {
-      // No message is in flight across a restart, so the next process takes candidates as evidence.
-      Map<MemberId, Dependency> entries = new LinkedHashMap<>(dependencies);
-      for (Map<MemberId, Candidate> pending : List.of(candidates, nextCandidates)) {
-        pending.forEach(
-            (author, candidate) ->
-                entries.merge(
-                    author, candidate.dependency(), DependencyEvidence::mergeDependencies));
-      }
-      isDirty = !tryWriteDependencies(STATE_KEY, entries);
+      isDirty = !tryWriteDependencies(STATE_KEY, collectDependencies());
       hasWrittenCandidate = !candidates.isEmpty();
       hasUnwrittenCandidate = false;
     }
   }
 
+  /** No message is in flight across a restart, so the next process takes candidates as evidence. */
+  private Map<MemberId, Dependency> collectDependencies() {
+    Map<MemberId, Dependency> entries = new LinkedHashMap<>(dependencies);
+    for (Map<MemberId, Candidate> pending : List.of(candidates, nextCandidates)) {
+      pending.forEach(
+          (author, candidate) ->
+              entries.merge(author, candidate.dependency(), DependencyEvidence::mergeDependencies));
+    }
+    return entries;
+  }
+
   private boolean tryWriteDependencies(String stateKey, Map<MemberId, Dependency> entries) {
+    boolean isWritten = tryWriteWithoutSync(stateKey, entries);
+    context.requestSync();
+    return isWritten;
+  }
+
+  private boolean tryWriteWithoutSync(String stateKey, Map<MemberId, Dependency> entries) {
     byte[] value =
         WireWriter.encodeValue(
             writer ->
@@ -227,8 +242,6 @@ final class DependencyEvidence {
                       dependency.writeTo(writer);
                       writer.writeVarint(dependency.timestampMillis());
                     }));
-    boolean isWritten = context.tryStoreOperation(() -> state.writeValue(stateKey, value));
-    context.requestSync();
-    return isWritten;
+    return context.tryStoreOperation(() -> state.writeValue(stateKey, value));
   }
 }

@@ -131,6 +131,38 @@ class DependencyEvidenceTest {
   }
 
   @Test
+  void keepsDependencyAcrossRestartBeforeTheNextTick() {
+    postJobAndChat(true);
+    FakeDevice neighbor = fleet.addDevice(DeviceClass.PHONE);
+    neighbor.service.followChannel(JOBS);
+    reader.service.followChannel(JOBS);
+    fleet.linkDevices(reader, neighbor);
+    fleet.advanceTime(30_000);
+    fleet.linkDevices(reader, chatHolders.get(1));
+    for (int count = 0; count < 5_000 && reader.getLog().getMessageCount() == 0; count++) {
+      fleet.advanceTime(1);
+    }
+    assertThat(reader.getLog().getMessageCount()).isEqualTo(1);
+
+    reader.restartProcess();
+    linkReader();
+
+    assertThat(getJobsState()).isEqualTo(SyncState.BEHIND);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"holder", "forgetBacklog", "revocation"})
+  void dependencyOnAShorterBranchIsEvidence(String remedy) {
+    List<Post> posts = List.of(fleet.createPost(10), fleet.createPost(10));
+    reader
+        .store
+        .openLog(JOBS)
+        .appendRange(author.authenticator.signPosts(JOBS, 1, Hash.ZERO, posts));
+
+    staysBehindAcrossRestartUntilRemedy(remedy);
+  }
+
+  @Test
   void savedLengthKeepsTheTimestampOfALowerDependency() {
     postJobAndChat(true);
     linkReader();
