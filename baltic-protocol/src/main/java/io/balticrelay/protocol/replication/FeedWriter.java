@@ -96,6 +96,9 @@ final class FeedWriter {
   /** At least the number of drafts that the log has from before a restart or damage. */
   private int recoveredCount;
 
+  /** The number of drafts that have turned out to be retries of fetched messages. */
+  private int retryCount;
+
   private long lastSequencedMillis;
 
   /** Whether the peers have been asked how long the own feed is, pruned messages included. */
@@ -204,13 +207,18 @@ final class FeedWriter {
 
   /** Returns the highest known lower bound on the sequence number of an own post. */
   long findBound(Dependency post) {
-    FeedPosition position = findPosition(post);
+    // The bound has counted each retry, but originals on different branches share sequence numbers.
+    long minSequence =
+        retryCount > 0 && channel.getLog().getHeads(context.getSelf()).size() > 1
+            ? Math.max(1, post.sequence() - retryCount)
+            : post.sequence();
+    FeedPosition position = findPosition(new Dependency(post.channel(), minSequence, post.tag()));
     if (position != null) {
       return position.sequence();
     }
     // A retry may be dropped for its original, and then has no sequence number of its own.
     return hasDraft(post.tag())
-        ? Math.max(post.sequence(), ownFeed.getNextSequence())
+        ? Math.max(minSequence, ownFeed.getNextSequence())
         : post.sequence();
   }
 
@@ -440,9 +448,9 @@ final class FeedWriter {
    */
   private void selectDrafts(
       Map<FeedPosition, List<Post>> knownPosts, List<Post> newPosts, Set<Dependency> heads) {
-    List<Dependency> omittedHeads = publisher.getOmittedHeads(channel.getId());
-    omittedHeads.removeAll(followedHeads);
     FrontierChain chain = ownFeed.createFrontierChain();
+    List<Dependency> omittedHeads = publisher.getOmittedHeads(channel.getId(), chain);
+    omittedHeads.removeAll(followedHeads);
     List<PrivateDraftBarrier> barriers = publisher.getActiveBarriers(this);
     int maxCount =
         Math.min(Math.min(MAX_BATCH_COUNT, awaitingCount), drafts.size() - unsyncedCount);
@@ -583,6 +591,7 @@ final class FeedWriter {
       Post draft = draftIndex.findUnlogged(draftId);
       if (draft != null && isSamePost(post, draft)) {
         draftIndex.markLogged(draftId);
+        retryCount += draft.getTag() == post.getTag() ? 0 : 1;
         if (draftId != post.id()) {
           originalIds.put(draftId, post.id());
         }

@@ -58,6 +58,17 @@ final class FrontierChain {
   }
 
   /**
+   * Returns whether a predecessor names the channel of {@code aliased} at or above its sequence.
+   */
+  boolean reachesSequence(Dependency aliased) {
+    return frontier.stream()
+        .anyMatch(
+            named ->
+                named.channel().equals(aliased.channel())
+                    && named.sequence() >= aliased.sequence());
+  }
+
+  /**
    * Returns {@code draft}, the next post, with the dependencies that it inherits.
    *
    * @param isSaved decides on a dependency that no earlier header marks as saved

@@ -46,6 +46,7 @@ public final class Publisher {
   private final DependencyAuditor auditor;
   private final RecoveredHeads recoveredHeads;
   private final EvidencedHeads evidencedHeads;
+  private final RecoveredDependencies recoveredDependencies;
   private final UnreadHeads unreadHeads;
   private final RateLimiter recruitLimiter = ReplicaPlacement.createRateLimiter();
   private final Map<ChannelId, FeedWriter> writers = new TreeMap<>();
@@ -70,6 +71,7 @@ public final class Publisher {
     this.unrecordedChannels = order.getUnrecordedChannels();
     this.recoveredHeads = new RecoveredHeads(context);
     this.evidencedHeads = new EvidencedHeads(context, writers);
+    this.recoveredDependencies = new RecoveredDependencies(context, writers, this::findWriter);
     this.unreadHeads = new UnreadHeads(context, writers, unrecordedChannels);
     this.auditor = new DependencyAuditor(context, writers, recoveredHeads);
   }
@@ -230,13 +232,23 @@ public final class Publisher {
     blockedWriters.clear();
   }
 
-  /** Returns the recovered and the evidenced messages that a draft in {@code channel} may omit. */
-  List<Dependency> getOmittedHeads(ChannelId channel) {
+  /**
+   * Returns the recovered and the evidenced messages that a draft in {@code channel} may omit.
+   *
+   * @param chain the dependencies of the draft's signed predecessors
+   */
+  List<Dependency> getOmittedHeads(ChannelId channel, FrontierChain chain) {
     List<Dependency> heads = recoveredHeads.getOmittedHeads(channel);
     heads.addAll(evidencedHeads.getHeads(channel));
     unreadHeads.getHeads(channel).stream()
         .filter(head -> !heads.contains(head))
         .forEach(heads::add);
+    for (Dependency head : recoveredDependencies.getHeads(channel)) {
+      if (!chain.reachesSequence(head)
+          && heads.stream().noneMatch(other -> other.tag() == head.tag())) {
+        heads.add(head);
+      }
+    }
     return heads;
   }
 
@@ -271,7 +283,7 @@ public final class Publisher {
       return true;
     }
     return named.stream().noneMatch(dependency -> writer.hasDraft(dependency.tag()))
-        && (head.timestampMillis() > 0 || !evidencedHeads.contains(head))
+        && (head.timestampMillis() > 0 || !isEvidenced(head))
         && head.timestampMillis() < draft.timestampMillis();
   }
 
@@ -281,11 +293,15 @@ public final class Publisher {
     List<Dependency> added = new ArrayList<>(heads);
     added.removeIf(head -> named.stream().anyMatch(dependency -> followsHead(dependency, head)));
     List<Dependency> evidenced = new ArrayList<>(added);
-    evidenced.removeIf(head -> !evidencedHeads.contains(head));
+    evidenced.removeIf(head -> !isEvidenced(head));
     if (!evidenced.isEmpty()) {
       auditor.addEvidencedDependencies(applyAliases(evidenced));
     }
     return DraftHeaders.addSavedDependencies(draft, applyAliases(added));
+  }
+
+  private boolean isEvidenced(Dependency head) {
+    return evidencedHeads.contains(head) || recoveredDependencies.containsHead(head);
   }
 
   private boolean followsHead(Dependency aliased, Dependency head) {
@@ -410,6 +426,7 @@ public final class Publisher {
     order.flush();
     recoveredHeads.flush();
     evidencedHeads.flush();
+    recoveredDependencies.flush();
     writers.values().forEach(auditor::auditChannel);
     auditor.flush();
   }
@@ -534,6 +551,14 @@ public final class Publisher {
     auditor.flush();
     range.range().posts().forEach(post -> addNamedHeads(channel, post));
     evidencedHeads.flush();
+    // A post that the outbox has a record of may name a successor of a draft.
+    Dependency last = recoveredHeads.findLastUnrecorded(channel, range.range());
+    if (last != null) {
+      range.range().posts().stream()
+          .limit(last.sequence() - range.range().firstSequence() + 1)
+          .forEach(post -> recoveredDependencies.addPost(channel, post));
+      recoveredDependencies.flush();
+    }
   }
 
   /** Takes the saved messages of other channels that a recovered {@code post} names. */

@@ -26,6 +26,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RecoveredOrderTest {
   private static final ChannelId CHAT = FakeFleet.CHANNEL;
   private static final ChannelId JOBS = ChannelId.fromName("jobs");
+  private static final ChannelId NOTES = ChannelId.fromName("notes");
 
   private final FakeFleet fleet = new FakeFleet(1);
   private final FakeDevice author = fleet.addDevice(DeviceClass.PHONE);
@@ -185,6 +186,119 @@ class RecoveredOrderTest {
     fleet.advanceTime(20_000);
 
     assertThat(readHeader(room, roomId).dependencies()).contains(job);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void postDependsOnMissingMessageThatASavedLengthCovers(boolean isRestarted) {
+    long jobId = postMessage(JOBS);
+    long chatId = postMessage(CHAT);
+    fleet.advanceTime(5_000);
+    assertThat(HeaderExtension.getUnsavedDependencies(readHeader(CHAT, chatId))).hasSize(1);
+    Dependency job = getDependency(JOBS, jobId);
+    losePosts(1);
+    recoverChat();
+    if (isRestarted) {
+      author.restartProcess();
+      followChannels();
+      recoverChat();
+    }
+
+    assertThat(postAndGetDependencies(NOTES)).contains(job).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void postOmitsLostMessageThatARecoveredHeaderNames(boolean isFollowed) {
+    postUnsavedJobs(1);
+    author.restartWithEmptyDisk();
+    if (isFollowed) {
+      followChannels();
+    }
+    recoverChat();
+
+    assertThat(postAndGetDependencies(NOTES)).extracting(Dependency::channel).containsOnly(CHAT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void postDependsOnLastSavedMessageOfAClosedChannel(boolean isRestarted) {
+    postSavedJobAndChat();
+    Dependency job = postSavedJobAndChat();
+    author.restartWithEmptyDisk();
+    recoverChat();
+    if (isRestarted) {
+      author.restartProcess();
+      recoverChat();
+    }
+
+    assertThat(postAndGetDependencies(CHAT)).isEmpty();
+    assertThat(postAndGetDependencies(NOTES)).contains(job).hasSize(2);
+    assertThat(postAndGetDependencies(NOTES)).isEmpty();
+  }
+
+  @Test
+  void forgetBacklogReleasesDependencyOnAFormerlyClosedChannel() {
+    Dependency job = postSavedJobAndChat();
+    author.restartWithEmptyDisk();
+    recoverChat();
+    assertThat(postAndGetDependencies(NOTES)).contains(job);
+    chatHolders.forEach(holder -> holder.service.followChannel(JOBS));
+    author.service.followChannel(JOBS);
+    fleet.advanceTime(90_000);
+    assertThat(author.service.findRelease(author.id, job)).isNegative();
+
+    author.service.forgetBacklog(JOBS);
+    fleet.advanceTime(90_000);
+
+    assertThat(author.service.findRelease(author.id, job)).isZero();
+    assertThat(postAndGetDependencies(ChannelId.fromName("room"))).doesNotContain(job);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void draftBoundExcludesRetriesOfTwoBranches(boolean isChatSignedLater) {
+    List<Post> originals = List.of(fleet.createPost(10), fleet.createPost(10));
+    jobHolders.forEach(FakeDevice::disconnect);
+    for (int index = 0; index < originals.size(); index++) {
+      loseStore();
+      fleet.linkDevices(author, jobHolders.get(index));
+      author.service.postMessage(JOBS, originals.get(index), failure -> {});
+      fleet.advanceTime(20_000);
+    }
+    loseStore();
+    originals.forEach(post -> author.service.postMessage(JOBS, post, failure -> {}));
+    long jobId = postMessage(JOBS);
+    long chatId = postMessage(CHAT);
+
+    fleet.linkToAll(author, jobHolders);
+    chatHolders.forEach(holder -> fleet.linkDevices(author, holder, isChatSignedLater ? 500 : 2));
+    fleet.advanceTime(20_000);
+
+    Dependency job = getDependency(JOBS, jobId);
+    assertThat(job.sequence()).isEqualTo(2);
+    assertThat(readHeader(CHAT, chatId).dependencies()).contains(job);
+  }
+
+  private Dependency postSavedJobAndChat() {
+    long jobId = postMessage(JOBS);
+    fleet.advanceTime(1_000);
+    postMessage(CHAT);
+    fleet.advanceTime(1_000);
+    return getDependency(JOBS, jobId);
+  }
+
+  private void recoverChat() {
+    author.service.followChannel(CHAT);
+    fleet.linkToAll(author, chatHolders);
+    fleet.advanceTime(20_000);
+  }
+
+  private List<Dependency> postAndGetDependencies(ChannelId channel) {
+    author.service.followChannel(channel);
+    long postId = postMessage(channel);
+    fleet.advanceTime(20_000);
+    return readHeader(channel, postId).dependencies();
   }
 
   /** Returns the id of the last post. */
