@@ -8,6 +8,8 @@ import io.balticrelay.protocol.channel.FetchPriority;
 import io.balticrelay.protocol.channel.SyncState;
 import io.balticrelay.testing.ExpectedFailure;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
@@ -182,6 +184,50 @@ class CrossChannelEvidenceTest {
     StreamReader stream = jobFollowers.get(0).application.deviceReader;
     stream.readToEnd();
     assertThat(stream.deliveredPosts.stream()).hasSameSizeAs(world.posts);
+  }
+
+  @Test
+  void successorOfADamagedDraftFollowsTheOtherChannel() throws IOException {
+    ModelPost job = postMessage(jobs, 5_000);
+    author.setDisconnected(true);
+    postMessage(chat, 0);
+    ModelPost successor = postMessage(chat, 0);
+    restartAuthorWithDamagedDraft("post#1 text");
+    leaveChatWithHolder();
+
+    startReader();
+
+    assertBehindUntilHolderReturns();
+    reader.application.deviceReader.readToEnd();
+    assertThat(reader.application.deviceReader.deliveredPosts.stream())
+        .containsExactly(job.index, successor.index);
+  }
+
+  @Test
+  void draftOfADamagedOutboxOmitsALaterPostWithAnEarlierTimestamp() throws IOException {
+    author.setDisconnected(true);
+    postMessage(chat, 0);
+    ModelPost draft = postMessage(chat, 0);
+    author.setClockError(-60_000);
+    ModelPost job = postMessage(jobs, 0);
+    restartAuthorWithDamagedDraft("post#0 text");
+
+    startReader();
+    world.runFor(30_000);
+
+    reader.application.deviceReader.readToEnd();
+    assertThat(reader.application.deviceReader.deliveredPosts.stream())
+        .containsExactly(draft.index, job.index);
+  }
+
+  private void restartAuthorWithDamagedDraft(String text) throws IOException {
+    author.closeProcess();
+    Path outbox = author.directory.resolve("store").resolve("outbox");
+    byte[] content = Files.readAllBytes(outbox);
+    content[new String(content, StandardCharsets.ISO_8859_1).indexOf(text)] ^= 1;
+    Files.write(outbox, content);
+    author.bringOnline();
+    world.runFor(30_000);
   }
 
   @Test
