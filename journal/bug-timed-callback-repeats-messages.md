@@ -5,4 +5,5 @@
 - **Cause:** That fix skipped neither kind of callback.
 - **Fix:** `acceptEither` is skipped like `thenAccept`, unless its input is the other future's result. It costs nothing more.
 - **Open:** `whenComplete`. Skipping it was rejected by reasoning: programs release resources there, and rely on its running.
+  A read that is the argument of `acceptEither` is repeated too, because it cannot see that stage (`clients/either_poll_repeats_second_read`).
 - **Test:** The `either` cases of `ReadAfterTimeoutTest`; `clients/timed_callback_repeats_messages` is an expected failure.

@@ -112,7 +112,7 @@ final class ApiClient {
         JsonNode error = MAPPER.readTree(request.getErrorStream());
         errorListener.accept(error);
         IOException failure = createFailure(status, error);
-        throw status == HttpURLConnection.HTTP_UNAVAILABLE
+        throw status >= HttpURLConnection.HTTP_INTERNAL_ERROR
             ? createUnknownOutcome(failure, idempotencyKey)
             : failure;
       }

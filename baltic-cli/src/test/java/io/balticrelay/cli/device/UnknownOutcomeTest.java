@@ -13,7 +13,13 @@ import org.junit.jupiter.params.provider.CsvSource;
 class UnknownOutcomeTest {
   /** With {@code status} 0, the server closes the connection without a response. */
   @ParameterizedTest
-  @CsvSource({"0, --key k1", "503, --key k1", "409, failed (HTTP 409)"})
+  @CsvSource({
+    "0, --key k1",
+    "500, --key k1",
+    "503, --key k1",
+    "507, --key k1",
+    "409, failed (HTTP 409)"
+  })
   @SuppressWarnings("AddressSelection") // A literal has one address.
   void namesTheKeyUnlessThePostIsRefused(int status, String expectedSuffix) throws IOException {
     HttpServer server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
