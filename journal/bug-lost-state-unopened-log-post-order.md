@@ -13,3 +13,6 @@
 - **Tests.** `LostPostTest.postAfterLossOfStateFollowsAnUnreadableChannel`, which was expected to fail,
   `postAfterLossOfStateWaitsForAnUnreadableChannelOnceOnline`, `postAfterLossOfStateIsSavedWhileAnotherChannelStaysUnreadable`, and
   `storage/lost_state_unopened_log_post_order`.
+
+Two testers of this fix, both models, showed remaining cases, which are expected failures: a restart before the draft is signed
+(`storage/lost_state_restart_post_order`), and a timeout that, once started, also runs while the device is offline (`storage/opening_timeout_expires_offline`). No fix was tried.

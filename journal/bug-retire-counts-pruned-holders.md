@@ -12,3 +12,6 @@
   | The retiring log has a floor from a peer or from `since` | It may count messages below that floor which no replica fetches, so the wait would not end. |
   | Peers have gained as many new messages, since the retirement began, as they have pruned | Their count is not lower. |
 - **Test.** `PolicyChangeRetirementTest`; its expected failure is the first case.
+
+The tester of this fix, a model, showed one remaining case on real processes: newer posts that a paused device lacks offset the pruned ones in the
+count, and `retire` loses the old posts. `operator/retire_paused_counts_pruned_holders` is an expected failure. Comparing floors instead of counts was not tried.
