@@ -16,8 +16,13 @@ import io.balticrelay.transport.DeviceKeys;
 import io.balticrelay.transport.socket.SocketSettings;
 import io.balticrelay.transport.socket.SocketTransport;
 import io.netty.channel.EventLoop;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.BindException;
+import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
@@ -73,7 +78,7 @@ final class FirewalledEndpoint implements Transport.Listener {
         SocketTransport.bind(
                 eventLoop,
                 new SocketSettings(
-                    new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+                    findFreeAddress(),
                     null,
                     firewall::createUdpHandler,
                     firewall::createTcpHandler,
@@ -88,6 +93,19 @@ final class FirewalledEndpoint implements Transport.Listener {
             .getNow();
     runOnEventLoop(() -> transport.setListener(this));
     address = firewall.getInitialAddress();
+  }
+
+  /** With port 0, a transport has no TCP listener if its UDP port's number is in use for TCP. */
+  private static InetSocketAddress findFreeAddress() {
+    InetAddress host = InetAddress.getLoopbackAddress();
+    try (ServerSocket tcp = new ServerSocket(0, 1, host);
+        DatagramSocket udp = new DatagramSocket(tcp.getLocalPort(), host)) {
+      return new InetSocketAddress(host, udp.getLocalPort());
+    } catch (BindException e) {
+      return findFreeAddress();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   <T> T callOnEventLoop(Callable<T> task) {
