@@ -75,3 +75,61 @@ DISK=damage,power_loss,power_loss_many,freeze,read_error,write_error,sync_error,
 
 The lead, a model, simulated 20,000 devices with seed 63 on 357ff419. `churn30` had no violation. `hubs` had four `caught_up_overdue`, the first of 30.9 s,
 which were not traced. `field` was stopped at 210 of 600 s, without a result.
+
+## The repetition on c3e8bb27
+
+Another tester, a model that wrote none of the product, repeated the check after further fixes, on the same machine (load average 11 to 52).
+It changed no checker, and the table has every run. The baseline is the build of the main branch before those fixes.
+
+No checker reported a lost saved post, a duplicate, a wrong order, a false `caughtUp`, isolation or a disclosure.
+Reports I and J are new failures of the product, which the baseline has too. Letters C to H refer to the kinds above.
+
+| Run | Stored posts | Deliveries | Faults | Reports |
+| --- | --- | --- | --- | --- |
+| Audit 301, first run | 10,990 | 222,290 | | None |
+| Audit 301, second run | 10,963 | 221,729 | | None |
+| Audit 301, third run | 10,940 | 221,383 | | None |
+| Audit 960101 | 10,742 | 217,252 | | None |
+| Audit 960102 | 10,610 | 209,229 | | None |
+| Audit 960103 | 10,398 | 207,078 | | None |
+| Load 9601, disk faults | 4,267 | 135,982 | 53 | None |
+| Load 9602, one survivor | 3,849 | 177,976 | 44 | 1 `unexpected_error` (F) |
+| Load 9603 | 3,580 | 113,295 | 52 | **Failed:** 10 `stored_list` (I); 2 `offset_gap` (C), 1 `unexpected_error` (F) |
+| Load 9604, disk, resource and route faults | 3,937 | 134,674 | 61 | **Failed:** 1 `stored_list` (J); 1 `crash` (D) |
+| Load 9605, restores | 2,445 | 88,591 | 52 | 4 `short_read` (H) |
+| Load 9603 on the baseline | 3,316 | 105,620 | 52 | 1 `offset_gap`, 2 `short_read`, 2 `stored_list`, 1 `unexpected_error`; they resemble C, H, E and F, and were not traced |
+
+Run 9602 converged before seven of its eight stores were erased, and not afterwards. The checker excused 408 missing deliveries of 117 posts
+whose every known copy was erased, all in two channels that the survivor did not follow, and 3,568 that device streams held behind those.
+
+- **A did not recur.** In each run of seed 301, node 5 again stopped with a private draft and later open posts.
+  Of its posts that device streams delivered only after its return, none had been answered with `saved`.
+- **I. New: saved posts are listed as unsaved (S14).** An author with an erased store forked its feed. Five posts of the new branch were `saved` by 211.5 s,
+  and counted and listed as unsaved from 213.9 to 218.0 s, just after the recovered branch was saved. Nothing was lost.
+  Cause, from the code: `Watermark.removeRedundantRecords` ignores branches, and removes the record of the new branch's last saved post if that has a successor.
+  `record/saved_branch_relists_other_branch` failed 2 of 2 runs on each build, and passed with `--control`. Its first version, which posted only after reconnecting, passed once.
+  The second expected a wrong message count, and was stopped at a timeout.
+- **J. New: an unfollow truncates the list of unsaved posts (S14).** A channel was unfollowed during one response, which omitted its last two posts and had a null `next`.
+  Cause: `StoredPostReader` sorts and resumes by the channel's name, which becomes its hexadecimal id at an unfollow. The next request was complete.
+  `record/unfollow_truncates_stored_list` listed 70 of 100 posts in 2 of 2 runs on each build, and 100 with `--control`.
+- **C.** An erased store fetched a pruned channel, and no message had offset 1. **Unresolved:** two readers from the start got a forked author's sequence numbers
+  1 to 5, of its new branch, and then 200, of the old branch, without a 410. The omitted messages had expired before either reader began.
+  Whether that is "a gap within an author's messages" (R10) was not decided, and there is no reduced case.
+- **D.** A node was restarted while every `stat` in its store failed. It exited with an error for `store/lock`, and started after the fault.
+- **F.** In run 9602, a node whose clock was 400 days behind refused a `since` of the true date (C18).
+  In run 9603, a membership request got 409 while the administrator had unfollowed the channel.
+- **H.** The reads of a restored store ended at offsets 155 and 257, and reads from those cursors got 410 `pruned`. The record still omits `Baltic-Truncated`.
+
+Seeds 9602, 9604 and 9605 were not run on the baseline. The commands and variables are those above, with:
+
+```sh
+MORE=pause_many,pause_kill,stutter,descriptor_limit,file_size_limit,pair_cut,protocol_block,address_change,link_flap,link_down
+```
+
+| Seed | `OPTIONS`, after `--nodes 8 --features $FEAT` |
+| --- | --- |
+| 9601 | `--faults $BASE,$NET,$DISK --rate 20 --fault-interval 3` |
+| 9602 | `--duration 90 --rate 20 --fault-interval 2 --fault-scale 0.4 --faults kill,restart,offline_start,pause,cut,partition,disconnect,full_disk,power_loss,power_loss_many,interrupted_stop --survivor` |
+| 9603 | `--faults $BASE,$NET --rate 20 --fault-interval 2` |
+| 9604 | `--faults $BASE,$NET,$DISK,$MORE --rate 20 --fault-interval 2` |
+| 9605 | `--faults kill,restart,partition,disconnect,wipe,restore,fork,fork,crash_loop,hot_backup,power_loss,truncate_segment --rate 15 --max-lines 20 --fault-interval 2 --fault-scale 0.4` |
