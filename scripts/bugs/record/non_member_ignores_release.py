@@ -23,6 +23,9 @@ from record_support import require_promise, run_reduced_case
 CHAT = "chat"
 RELEASE_TIMEOUT_S = 100
 DELIVERY_TIMEOUT_S = 40
+MAX_CONNECTION_COUNT = 15
+CONNECTION_S = 5
+OUTAGE_S = 1
 
 
 def run_non_member_ignores_release(lab) -> str:
@@ -49,11 +52,17 @@ def run_non_member_ignores_release(lab) -> str:
     author.start_process()
     post_text(author, channel, "private1")
 
-    # A private post waits 8 s for its roster check after an outage, and the public one is saved meanwhile.
+    # A private post waits 8 s for its roster check after an outage. After 40 s of shorter connections, the public one is saved without it.
     author.set_online(False)
     post_text(author, channel, "lost", wait="stored")
     post_text(author, CHAT, "chat1", key="chat1", wait="stored")
-    author.set_online(True)
+    for _ in range(MAX_CONNECTION_COUNT):
+        author.set_online(True)
+        time.sleep(CONNECTION_S)
+        if get_progress(author, CHAT)["unsavedCount"] == 0:
+            break
+        author.set_online(False)
+        time.sleep(OUTAGE_S)
     post_text(author, CHAT, "chat1", key="chat1")
     author.kill_process()
     assert get_progress(member, channel)["messageCount"] == 2, "the private post has reached a member"

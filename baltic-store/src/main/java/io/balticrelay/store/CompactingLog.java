@@ -57,8 +57,6 @@ final class CompactingLog implements Syncable, Closeable {
   /** The synced size in the last sync marker of {@link #file}. */
   private long markedBytes;
 
-  private boolean hasSkippedBlock;
-
   /**
    * Replays the file into {@code state}, without damaged blocks and without a torn tail.
    *
@@ -125,11 +123,6 @@ final class CompactingLog implements Syncable, Closeable {
     } finally {
       rewrite.finishCommit(true);
     }
-  }
-
-  /** Returns whether the replay has skipped a damaged block before one that it has kept. */
-  boolean hasSkippedBlock() {
-    return hasSkippedBlock;
   }
 
   boolean isDurable() {
@@ -206,7 +199,6 @@ final class CompactingLog implements Syncable, Closeable {
         while (!undecidedBlocks.isEmpty()
             && undecidedBlocks.element().start() <= Math.max(keptEnd, markedBytes)) {
           ScannedBlock block = undecidedBlocks.remove();
-          hasSkippedBlock |= block.start() > keptEnd;
           keptEnd = block.end();
           if (block.update() != null) {
             block.update().apply();

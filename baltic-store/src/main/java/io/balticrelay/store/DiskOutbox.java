@@ -92,11 +92,6 @@ final class DiskOutbox implements Outbox, CompactingLog.State, Closeable {
   }
 
   @Override
-  public boolean hasSkippedBlock() {
-    return log.hasSkippedBlock();
-  }
-
-  @Override
   public boolean hasSavedPosts() {
     return !holderTable.isEmpty();
   }

@@ -16,11 +16,6 @@ public interface Outbox {
   /** Returns the channels that have pending posts, in a deterministic order. */
   List<ChannelId> getPendingChannels();
 
-  /** Returns whether damage may have removed the predecessor of a reloaded post. */
-  default boolean hasSkippedBlock() {
-    return false;
-  }
-
   /** Returns whether the holders of any saved post are known to be recorded. */
   default boolean hasSavedPosts() {
     return false;

@@ -298,11 +298,6 @@ final class FeedWriter {
             timestampMillis));
   }
 
-  /** Like {@link #getFrontier}, but without the drafts. */
-  List<Dependency> getSignedFrontier() {
-    return ownFeed.getFrontier();
-  }
-
   /** Returns whether a read error has left the last {@link #getFrontier} incomplete. */
   boolean isFrontierIncomplete() {
     return draftIndex.findLastUnlogged() == null && ownFeed.hasUnreadHead();
@@ -455,10 +450,6 @@ final class FeedWriter {
       Map<FeedPosition, List<Post>> knownPosts, List<Post> newPosts, Set<Dependency> heads) {
     FrontierChain chain = ownFeed.createFrontierChain();
     List<Dependency> omittedHeads = publisher.getOmittedHeads(channel.getId(), chain);
-    if (!reloadedPostIds.isEmpty() && context.getStore().getOutbox().hasSkippedBlock()) {
-      // A lost draft may have had the only dependency on these messages.
-      publisher.addUnnamedHeads(publisher.getSavedHeads(this), chain, omittedHeads);
-    }
     omittedHeads.removeAll(followedHeads);
     List<PrivateDraftBarrier> barriers = publisher.getActiveBarriers(this);
     int maxCount =

@@ -243,31 +243,13 @@ public final class Publisher {
     unreadHeads.getHeads(channel).stream()
         .filter(head -> !heads.contains(head))
         .forEach(heads::add);
-    addUnnamedHeads(recoveredDependencies.getHeads(channel), chain, heads);
-    return heads;
-  }
-
-  /** Adds to {@code output} the {@code heads} that neither it nor {@code chain} has. */
-  void addUnnamedHeads(List<Dependency> heads, FrontierChain chain, List<Dependency> output) {
-    for (Dependency head : heads) {
-      if (!chain.reachesSequence(applyAlias(head))
-          && output.stream().noneMatch(other -> other.tag() == head.tag())) {
-        output.add(head);
+    for (Dependency head : recoveredDependencies.getHeads(channel)) {
+      if (!chain.reachesSequence(head)
+          && heads.stream().noneMatch(other -> other.tag() == head.tag())) {
+        heads.add(head);
       }
     }
-  }
-
-  /** Returns the saved heads of the own feeds in the channels other than that of {@code writer}. */
-  List<Dependency> getSavedHeads(FeedWriter writer) {
-    return writers.values().stream()
-        .filter(other -> other != writer)
-        .flatMap(other -> other.getSignedFrontier().stream())
-        .filter(head -> isSaved(applyAlias(head)))
-        .collect(Collectors.toList());
-  }
-
-  private Dependency applyAlias(Dependency dependency) {
-    return applyAliases(List.of(dependency)).get(0);
+    return heads;
   }
 
   /** Returns the channels whose logs have failed to open, and whose heads the drafts wait for. */
