@@ -77,6 +77,34 @@ class DashboardHistoryIT extends DashboardFixture {
   }
 
   @Test
+  void fillingAGapKeepsTheMessageThatIsBeingRead() throws Exception {
+    startReaderWithMessages(60);
+    openDashboard("phone");
+    // The browser's own anchoring would hide the fault in some runs.
+    browser.executeScript(
+        "arguments[0].style.overflowAnchor = 'none'", page.findElement("messages"));
+    page.interceptRequests(
+        """
+        if (!path.includes("/history") || window.isGapFilled) return send(path, options);
+        const history = await (await send(path, options)).json();
+        const messages = history.messages.filter(({ sequence }) => sequence <= 20 || sequence > 40);
+        return Response.json({ ...history, messages, complete: false });
+        """);
+    page.waitForScript("document.querySelector('.gap:not(:empty)')");
+    page.leaveLiveView();
+    browser.executeScript(
+        "(window.readItem = document.querySelector('.gap:not(:empty)').parentNode).scrollIntoView()");
+
+    browser.executeScript("window.isGapFilled = true");
+
+    waitForListedText("line 30");
+    Object distancePixels =
+        browser.executeScript(
+            "return readItem.getBoundingClientRect().top - readItem.parentNode.getBoundingClientRect().top");
+    assertThat(((Number) distancePixels).doubleValue()).isBetween(-5.0, 5.0);
+  }
+
+  @Test
   void scrollingDownSkipsNoMessage() throws Exception {
     Node reader = startReaderWithMessages(60);
     openDashboard("phone");

@@ -156,18 +156,29 @@ function renderMessages() {
   getElement("post-text").disabled = view.channel === null;
   getElement("older-button").disabled = view.next === null || status === null;
   getElement("newest-button").hidden = view.isLive;
+  // The browser's scroll anchoring loses the position if it has selected a gap that is then filled.
+  const anchor = view.isLive ? undefined : findFirstVisibleItem();
+  const anchorTop = anchor && getItemTop(anchor);
   renderList(list, collectItems(), ({ id, key }) => id ?? key, createMessageItem, updateMessageItem);
   if (view.isLive) {
     list.scrollTop = list.scrollHeight;
+  } else if (anchor?.isConnected && Math.abs(getItemTop(anchor) - anchorTop) >= 1) {
+    list.scrollTop += getItemTop(anchor) - anchorTop;
   }
+}
+
+const getItemTop = (item) => item.getBoundingClientRect().top - list.getBoundingClientRect().top;
+
+function findFirstVisibleItem() {
+  const { top } = list.getBoundingClientRect();
+  return [...list.children].find((item) => item.getBoundingClientRect().bottom > top + 1);
 }
 
 const isAtEnd = () => list.scrollHeight - list.scrollTop - list.clientHeight < 20;
 
 /** Returns the id of the oldest message of the history that is in the list's viewport, or else of the newest. */
 function findOldestVisibleId(target) {
-  const { top } = list.getBoundingClientRect();
-  const key = [...list.children].find((item) => item.getBoundingClientRect().bottom > top + 1)?.dataset.key;
+  const key = findFirstVisibleItem()?.dataset.key;
   return (target.messages.find(({ id }) => id === key) ?? target.messages[0])?.id ?? null;
 }
 
