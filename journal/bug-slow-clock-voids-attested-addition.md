@@ -5,4 +5,6 @@
 - **Cause:** The member's attestation seemed to precede the authority's, which therefore counted as a repeated revocation's.
 - **Fix:** A member signs the time of the fastest clock among itself and its latest neighbors. A majority is not available, because the revocation arrives on the first link.
 - **Cost:** A neighbor's fast clock makes that member's attestation no evidence against a repeated revocation.
+- **Regression, open:** The next tester, a model, showed the same split if the authority's clock is fast, and the member returns within that lead without a link to the
+  revoking node (`access/fast_authority_voids_attested_addition`). The timed attestations stay: an administrator can repair this, but not the disclosure that they prevent.
 - **Test:** `PrivateKeyDurabilityTest.returningMemberWithASlowClockAcceptsAnAttestedAddition`, and `access/slow_clock_voids_attested_addition`.

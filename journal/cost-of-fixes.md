@@ -1,7 +1,7 @@
 # What the fixes since c5910364 cost together
 
 Real processes, on a machine with 32 cores that ran nothing else. The commits alternated, three runs each. Each `bug-*` file has the cost of its own fix.
-The later product changes concern only retirement.
+Later fixes are timed only where a commit is named.
 
 `baltic bench catch-up --messages 115200 --authors 1200` and `baltic bench api`, after one warm-up:
 
@@ -22,7 +22,7 @@ Reads have lost a third to a half of their rate; that was not profiled. An earli
 ## `steady` with 900 devices
 
 No run had a violation. The host was contended during seeds 450 and 451 of the comparison with e525fec2: the machine waited 100 to 290 s for processors,
-and otherwise 4 to 29 s. That comparison was not repeated. In seed 451, e525fec2 also used half as much CPU time again as in its other runs, and sent
+and otherwise 4 to 29 s. In seed 451, e525fec2 also used half as much CPU time again as in its other runs, and sent
 3.1 bytes for each live payload byte. That resembles [stalls taken for congestion](stalls-as-congestion.md), but was not traced, and a regression is not excluded.
 
 | p50 / p99 | Seed 450 | Seed 451 | Seed 452 |
@@ -35,3 +35,13 @@ and otherwise 4 to 29 s. That comparison was not repeated. In seed 451, e525fec2
 | e525fec2 | 2,106 | 3,246 | 2,255 |
 
 The comparison with 565fdc58, which lacks the last fixes, was not contended. [Performance](../docs/performance.md) has it: 15% more CPU time in the median.
+
+A repetition with 9fc9f0a7 met a contended host too. That commit had no violation, and seed 451 did not repeat its slow delivery. Its runs on seeds 451 and 452
+waited more than those of c5910364, so the cost of the fixes cannot be separated from the contention. Under the heaviest contention, c5910364 had 8 returns over 60 s.
+
+| 9fc9f0a7; in parentheses c5910364 | Seed 450 | Seed 451 | Seed 452 |
+| --- | --- | --- | --- |
+| Wait for processors, s | 50 (753) | 22 (3) | 88 (2) |
+| Excess p50 / p99, s | 1.45 / 1.75 (44.3 / 58.8) | 1.43 / 1.52 (1.20 / 1.34) | 1.66 / 3.53 (1.24 / 1.39) |
+| Live delivery p50 / p99, ms | 121 / 733 (3,310 / 22,938) | 134 / 317 (123 / 301) | 132 / 557 (117 / 221) |
+| CPU time of the whole run, s | 2,277 (3,280) | 2,471 (1,869) | 2,773 (1,878) |
