@@ -15,6 +15,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.openqa.selenium.By;
 
 /** The list keeps its order and the reader's position, and shows only states that the node gave. */
@@ -76,8 +78,10 @@ class DashboardHistoryIT extends DashboardFixture {
     assertThat(page.getListedTexts()).contains("line 70");
   }
 
-  @Test
-  void fillingAGapKeepsTheMessageThatIsBeingRead() throws Exception {
+  /** The preview of that message is absent from {@code omissionCount} pages before it is stored. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void fillingAGapKeepsTheMessageThatIsBeingRead(int omissionCount) throws Exception {
     startReaderWithMessages(60);
     openDashboard("phone");
     // The browser's own anchoring would hide the fault in some runs.
@@ -85,9 +89,12 @@ class DashboardHistoryIT extends DashboardFixture {
         "arguments[0].style.overflowAnchor = 'none'", page.findElement("messages"));
     page.interceptRequests(
         """
-        if (!path.includes("/history") || window.isGapFilled) return send(path, options);
-        const history = await (await send(path, options)).json();
-        const messages = history.messages.filter(({ sequence }) => sequence <= 20 || sequence > 40);
+        const { isGapFilled } = window;
+        if (!path.includes("/history") || (isGapFilled && window.omissionCount-- <= 0)) return send(path, options);
+        const history = await (await send(path.replace("limit=50", "limit=60"), options)).json();
+        const messages = history.messages
+          .filter(({ sequence }) => sequence <= 20 || (sequence > 40 && !isGapFilled))
+          .map((message) => ({ ...message, preview: message.sequence > 40 }));
         return Response.json({ ...history, messages, complete: false });
         """);
     page.waitForScript("document.querySelector('.gap:not(:empty)')");
@@ -95,7 +102,7 @@ class DashboardHistoryIT extends DashboardFixture {
     browser.executeScript(
         "(window.readItem = document.querySelector('.gap:not(:empty)').parentNode).scrollIntoView()");
 
-    browser.executeScript("window.isGapFilled = true");
+    browser.executeScript("window.isGapFilled = true; window.omissionCount = " + omissionCount);
 
     waitForListedText("line 30");
     Object distancePixels =

@@ -238,11 +238,16 @@ async function reloadHistory(target) {
     return { ...(await fetchHistory(target.channel, null, PAGE_SIZE)), requestedCount: PAGE_SIZE, unreachedId: null };
   }
   const anchorId = findOldestVisibleId(target);
-  if (anchorId !== null && anchorId === target.unreachedId) {
+  // The history can lack a previewed message until it is stored.
+  const isPreview = target.messages.some(({ id, preview }) => id === anchorId && preview);
+  if (anchorId !== null && anchorId === target.unreachedId && !isPreview) {
     return {};
   }
   const history = await fetchHistory(target.channel, null, target.requestedCount, anchorId);
   const findIndex = (messageId) => history.messages.findIndex(({ id }) => id === messageId);
+  if (isPreview && findIndex(anchorId) < 0 && !history.isComplete) {
+    return {};
+  }
   if (anchorId !== null && findIndex(anchorId) < 0 && history.next !== null) {
     return { unreachedId: anchorId };
   }
