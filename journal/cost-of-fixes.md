@@ -19,6 +19,9 @@ Later fixes are timed only where a commit is named.
 
 Reads have lost a third to a half of their rate; that was not profiled. An earlier comparison, with 1bf08072, gave 1.20 against 1.31 s for the catch-up.
 
+A repetition with 52c748df gave these medians, with those of c5910364 in parentheses: catch-up 1.27 s (1.20); saved posts a second 2,532 (2,633) in the library,
+1,254 (1,443) by HTTP and 1,312 (1,598) on the command line; thousands of reads a second 168 (193) in the library and 89 (139) by HTTP.
+
 ## `steady` with 900 devices
 
 No run had a violation. The host was contended during seeds 450 and 451 of the comparison with e525fec2: the machine waited 100 to 290 s for processors,
