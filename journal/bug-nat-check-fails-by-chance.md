@@ -7,10 +7,11 @@
 **Cause.** The check was wrong. The first link is punched at once only if it is urgent, which depends on the timing of the start: in 7 of 14 starts on a
 loaded machine it was not. An idle link is punched after 301 s and again after about 603 s, and the kernel's random ports make 7% of correct punches miss.
 
-**Fix.** The routers record the flows that reach them. After the same 600 s, a link that is still relayed passes only if a complete punch (448 probed
-ports and 384 mappings, all of the cone NAT's port) was recorded, and no probe of any punch had the port of a mapping. Limits, timing and workload are unchanged.
+**Fix.** The routers record the flows that reach them. Every pass needs a direct link. The 600 s restart, at most twice, and only if a complete punch (448 probed
+ports and 384 mappings, all of the cone NAT's port) was recorded, and no probe of any punch had the port of a mapping. The workload is unchanged.
+A first version passed after such a miss, which its second reader, a model, found weaker. Another approved this one.
 
 **Rejected.** A longer timeout, or a NAT with fewer ports, would accept a worse punch.
 
-**Test.** Two altered copies of the script, one run each. With a NAT that maps only unprobed ports, the link stayed relayed and the check passed. With routers that drop
-the direct packets, two ports matched and the check failed.
+**Test.** Two altered copies of the first version, one run each. With a NAT that maps only unprobed ports, the link stayed relayed and the check passed. With routers that drop
+the direct packets, two ports matched and the check failed. The restarts ran only with mocks.

@@ -26,6 +26,7 @@ UNSHARE = ["unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--
 UDP_PORT = 7400
 TIMEOUT_S = 60.0
 PUNCH_TIMEOUT_S = 600.0  # An idle link is punched after 300 s, and a failure is retried.
+MAX_PUNCH_ATTEMPT_COUNT = 3
 PUNCH_PROBE_COUNT = 448
 PUNCH_SOCKET_COUNT = 384
 FIRST_MAPPED_PORT = 1024
@@ -130,8 +131,8 @@ def check_links(nodes: dict[str, Node]) -> None:
     check_link(nodes["symmetric1"], nodes["symmetric2"], "relayed", is_relayed=True)
 
 
-def check_punch(cone: Node, symmetric: Node) -> None:
-    """Requires a direct path, unless the symmetric NAT has mapped no socket of a complete punch to a probed port.
+def check_punch(cone: Node, symmetric: Node, attempt_count: int = MAX_PUNCH_ATTEMPT_COUNT) -> None:
+    """Requires a direct path. The timeout restarts if the symmetric NAT has mapped no socket of a complete punch to a probed port.
 
     The kernel selects those ports at random, so 7% of correct punches have no match.
     """
@@ -152,9 +153,10 @@ def check_punch(cone: Node, symmetric: Node) -> None:
     try:
         wait_until(description, sample_punch, PUNCH_TIMEOUT_S)
     except CheckError as error:
-        if matched_ports or not has_complete_punch or not cone.has_link(symmetric, is_relayed=None):
+        if attempt_count == 1 or matched_ports or not has_complete_punch or not cone.has_link(symmetric, is_relayed=None):
             raise CheckError(f"{error}; {has_complete_punch=}, {matched_ports=}") from error
-        print("ok: the link stays relayed, because no probe of a complete punch has matched a mapped port", flush=True)
+        print("no probe of a complete punch has matched a mapped port; waiting for the next punch", flush=True)
+        check_punch(cone, symmetric, attempt_count - 1)
 
 
 def check_lan(network: Network, directory: Path) -> None:
