@@ -88,8 +88,8 @@ class ReleasedFeaturesTest {
     startOfflineNode().close();
 
     Path store = deployment.getDataDirectory(DEVICE).resolve("store");
-    assertThat(store.resolve("format-4")).exists();
-    assertThat(store.resolve("format-3")).doesNotExist();
+    assertThat(store.resolve("format-5")).exists();
+    assertThat(store).isDirectoryNotContaining("glob:**/format-[234]");
   }
 
   @Test

@@ -14,6 +14,7 @@ import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -23,10 +24,11 @@ final class StoreLock implements Closeable {
   /** The version is the name of an empty file, which damage to file contents cannot change. */
   private static final String FORMAT_PREFIX = "format-";
 
-  private static final String CURRENT_FORMAT = FORMAT_PREFIX + 4;
+  private static final String CURRENT_FORMAT = FORMAT_PREFIX + 5;
 
-  /** Its files are valid in the current format, so only the marker is replaced. */
-  private static final String COMPATIBLE_FORMAT = FORMAT_PREFIX + 3;
+  /** Each of their files is read or migrated as it is opened, so only the marker is replaced. */
+  private static final Set<String> COMPATIBLE_FORMATS =
+      Set.of(FORMAT_PREFIX + 3, FORMAT_PREFIX + 4);
 
   /** Exists beside the current marker until the migration ends. Release 0.1.0 refuses that pair. */
   private static final String PREVIOUS_FORMAT = FORMAT_PREFIX + 2;
@@ -190,7 +192,7 @@ final class StoreLock implements Closeable {
     for (String name : names) {
       if (name.startsWith(FORMAT_PREFIX)
           && !name.equals(CURRENT_FORMAT)
-          && !name.equals(COMPATIBLE_FORMAT)
+          && !COMPATIBLE_FORMATS.contains(name)
           && !name.equals(PREVIOUS_FORMAT)) {
         throw new IOException(
             directory
@@ -202,9 +204,11 @@ final class StoreLock implements Closeable {
                 + CURRENT_FORMAT);
       }
     }
-    if (names.contains(COMPATIBLE_FORMAT)) {
+    Optional<String> compatibleMarker =
+        names.stream().filter(COMPATIBLE_FORMATS::contains).findFirst();
+    if (compatibleMarker.isPresent()) {
       // A rename needs no free block, and leaves one marker after a kill.
-      disk.moveFile(directory.resolve(COMPATIBLE_FORMAT), directory.resolve(CURRENT_FORMAT));
+      disk.moveFile(directory.resolve(compatibleMarker.get()), directory.resolve(CURRENT_FORMAT));
       disk.syncDirectory(directory);
     } else if (!names.contains(CURRENT_FORMAT)) {
       // The marker comes second, so that it proves that the directory itself is durable.

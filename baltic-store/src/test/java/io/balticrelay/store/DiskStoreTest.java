@@ -242,7 +242,7 @@ class DiskStoreTest {
   @Test
   void refusesOtherFormatVersion() throws IOException {
     store.close();
-    Files.move(store.directory.resolve("format-4"), store.directory.resolve("format-9"));
+    Files.move(store.directory.resolve("format-5"), store.directory.resolve("format-9"));
     assertThatThrownBy(store::openStore).hasMessageContaining("has format-9");
   }
 }

@@ -46,7 +46,7 @@ class MigrationTest {
         .isSorted()
         .endsWith(store.getLog().getAppendPosition());
     assertThat(TestStore.listFiles(store.directory, "format-.*"))
-        .containsExactly(store.directory.resolve("format-4"));
+        .containsExactly(store.directory.resolve("format-5"));
     for (Path segment : TestStore.listFiles(store.directory, ".*segment")) {
       assertThat(segment)
           .hasSameBinaryContentAs(

@@ -21,8 +21,8 @@ public final class PacketCodec {
   private static final byte TUNNEL_TYPE = 0x04;
   private static final int LONG_HEADER_TYPE = 0xC0;
 
-  /** "BLT4" in ASCII. */
-  private static final int VERSION = 0x424C5434;
+  /** "BLT5" in ASCII. */
+  private static final int VERSION = 0x424C5435;
 
   private static final int NEGOTIATION_VERSION = 0;
   private static final HandshakePacket.Step[] STEPS = HandshakePacket.Step.values();
