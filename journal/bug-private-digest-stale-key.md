@@ -9,7 +9,9 @@ not `caughtUp`. Each pushed change and each delta waits for a further check. Che
 
 **Cost.** 8 s until `caughtUp` in a private channel with a digest, and two round trips more for each hop.
 
-**Left.** A summary or request that answers a peer is sealed without a new check. In the first round trip after an outage too short to be noticed, it
-can use the old key. It describes the state, and for `LastWriterWinsMap` holds no value.
+**Replies, fixed later.** A summary or request that answered a peer was sealed without a new check, so a removed member could query an author
+that was cut off from the administrator. `RosterCheckTest.digestRepliesWaitForEveryResponsivePeer` failed with that. Now a query, its reply and a graft repeat the
+last pushed summary, and a request waits for a check. Holding each reply for a check was rejected by reasoning: idle members query each other every 30 s, and
+would compare their statements each time. A hop costs one more round trip (counted, not measured).
 
 **Tests.** `RosterCheckTest.digestWaitsForALaterLink` and `digestChangeWaitsForEveryResponsivePeer`.

@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  * lazy summary that the tree does not make obsolete in time is fetched, and its sender is grafted.
  * One request is open at a time, and its answer uses the bulk lane. A member without a digest
  * relays between those that have one, and so does one whose {@link DigestGate} is closed.
+ *
+ * <p>In a private channel, each body that leaves was sealed by a task of the gate. Queries, their
+ * replies and grafts therefore repeat the last pushed summary.
  */
 public final class DigestExchange {
   private static final int PUSH_DELAY_MILLIS = 50;
@@ -63,6 +66,7 @@ public final class DigestExchange {
   private final SummaryPacer pacer;
   private final Runnable pushTask = this::pushSummary;
   private final Runnable answerTask = this::answerRequests;
+  private final Runnable requestTask = this::sendCheckedRequest;
   private @Nullable Digest attachedDigest;
 
   /** The attached digest while the gate is open, and otherwise null. */
@@ -77,6 +81,8 @@ public final class DigestExchange {
   private long nextPollMillis;
   private long nextQueryMillis;
   private boolean isCatchingUp;
+  private boolean isAwaitingFirstPush;
+  private boolean isRequestUnchecked;
   private boolean hasFailed;
 
   /** The other parts of the channel. */
@@ -138,6 +144,7 @@ public final class DigestExchange {
     awaitedSummaries.clear();
     requestedOffer = null;
     pushedSummary = null;
+    isAwaitingFirstPush = digest != null && gate.isPrivate();
     restartCatchUp();
     announceChange();
   }
@@ -180,9 +187,13 @@ public final class DigestExchange {
     }
   }
 
-  /** Returns the digest's summary, or null if there is no digest or it has failed. */
+  /** Returns the summary that may be sent now, or null if there is none. */
   public @Nullable ByteString summarizeState() {
-    return callDigest(Digest::summarize);
+    if (digest == null || !gate.isPrivate()) {
+      return callDigest(Digest::summarize);
+    }
+    announceChange();
+    return pushedSummary;
   }
 
   /** Exchanges the difference with a peer that has sent {@code summary} in its graft. */
@@ -217,17 +228,26 @@ public final class DigestExchange {
   }
 
   private void pushChange() {
-    if (!gate.isPrivate() || !Objects.equals(summarizeState(), pushedSummary)) {
+    if (!gate.isPrivate()
+        || isAwaitingFirstPush
+        || !Objects.equals(callDigest(Digest::summarize), pushedSummary)) {
       gate.runAfterCheck(pushTask);
     }
   }
 
   private void pushSummary() {
-    ByteString summary = summarizeState();
-    if (summary == null || summary.equals(pushedSummary)) {
-      return;
+    ByteString summary = callDigest(Digest::summarize);
+    if (summary != null && !summary.equals(pushedSummary)) {
+      pushedSummary = summary;
+      sendToEagerPeers(summary);
     }
-    pushedSummary = summary;
+    if (isAwaitingFirstPush) {
+      isAwaitingFirstPush = false;
+      restartCatchUp();
+    }
+  }
+
+  private void sendToEagerPeers(ByteString summary) {
     for (ChannelPeer peer : channel.getPeers()) {
       if (peer.isEager() && peersWithoutDigest.contains(peer)) {
         sendStep(new RelayPath(peer), Step.NOTICE, ByteString.EMPTY);
@@ -384,7 +404,8 @@ public final class DigestExchange {
     long nowMillis = context.getTimeMillis();
     OfferedSummary requested = requestedOffer;
     if (requested != null
-        && (!requested.route.peer.isOpen() || nowMillis >= requestDeadlineMillis)) {
+        && (!requested.route.peer.isOpen()
+            || (!isRequestUnchecked && nowMillis >= requestDeadlineMillis))) {
       requestedOffer = null;
       awaitedSummaries.remove(requested.route);
     }
@@ -399,6 +420,7 @@ public final class DigestExchange {
       requestNextOffer(nowMillis);
     }
     if (isCatchingUp
+        && !isAwaitingFirstPush
         && !channel.getPeers().isEmpty()
         && awaitedSummaries.isEmpty()
         && (queriedPeers.isEmpty() || nowMillis >= queryDeadlineMillis)) {
@@ -414,15 +436,45 @@ public final class DigestExchange {
         continue;
       }
       offers.remove(offer.route);
-      ByteString request = callDigest(state -> state.compare(offer.summary.toByteArray()));
+      ByteString request = createRequest(offer);
       if (request != null) {
         requestedOffer = offer;
-        requestDeadlineMillis = nowMillis + RESPONSE_TIMEOUT_MILLIS;
-        sendStep(offer.route, Step.REQUEST, request);
+        isRequestUnchecked = gate.isPrivate();
+        if (isRequestUnchecked) {
+          gate.runAfterCheck(requestTask);
+        } else {
+          sendRequest(offer, request);
+        }
         return;
       }
       awaitedSummaries.remove(offer.route);
     }
+  }
+
+  /** Seals the request again, since the check may have brought a removal. */
+  private void sendCheckedRequest() {
+    OfferedSummary offer = requestedOffer;
+    if (offer == null || !isRequestUnchecked) {
+      return;
+    }
+    isRequestUnchecked = false;
+    ByteString request = createRequest(offer);
+    if (request == null) {
+      requestedOffer = null;
+      awaitedSummaries.remove(offer.route);
+      advanceExchange();
+    } else {
+      sendRequest(offer, request);
+    }
+  }
+
+  private @Nullable ByteString createRequest(OfferedSummary offer) {
+    return callDigest(state -> state.compare(offer.summary.toByteArray()));
+  }
+
+  private void sendRequest(OfferedSummary offer, ByteString request) {
+    requestDeadlineMillis = context.getTimeMillis() + RESPONSE_TIMEOUT_MILLIS;
+    sendStep(offer.route, Step.REQUEST, request);
   }
 
   /** A call into the application. */

@@ -7,7 +7,8 @@ import io.balticrelay.protocol.channel.OnlinePeriod;
 /**
  * Keeps a private channel's digest from members whose removal this device has missed. The digest
  * takes no part in the exchange until a {@link RosterCheck} has passed in the present {@link
- * OnlinePeriod}, and each change and delta waits for a further one. An open channel never waits.
+ * OnlinePeriod}, and each new summary, request and delta waits for a further one. An open channel
+ * never waits.
  */
 final class DigestGate {
   private final Channel channel;

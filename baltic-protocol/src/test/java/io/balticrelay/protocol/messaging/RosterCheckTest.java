@@ -7,6 +7,7 @@ import io.balticrelay.protocol.channel.PrivacyPolicy;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.DeviceClass;
 import io.balticrelay.protocol.message.Post;
+import io.balticrelay.protocol.reconciliation.DigestFrame;
 import io.balticrelay.protocol.reconciliation.Statement;
 import io.balticrelay.protocol.reconciliation.StatementSet;
 import io.balticrelay.protocol.sync.LastWriterWinsMap;
@@ -189,6 +190,36 @@ class RosterCheckTest {
 
     endOutage();
     fleet.advanceTime(5_000);
+    assertThat(removedMap.get("code")).containsExactly(2);
+  }
+
+  @Test
+  void digestRepliesWaitForEveryResponsivePeer() {
+    FakeDevice removed = laptops.get(2);
+    LastWriterWinsMap map = attachMap(author);
+    connectAndPostOnce();
+    ByteString checkedSummary = ByteString.copyFrom(map.summarize());
+    delayFrames(administrator.findLink(author));
+    List<ByteString> sentBodies = new ArrayList<>();
+    author.findLink(removed).filter =
+        frame -> {
+          if (frame instanceof DigestFrame step && !step.body().isEmpty()) {
+            sentBodies.add(step.body());
+          }
+          return frame;
+        };
+    map.put("code", new byte[] {2});
+
+    // The removed member queries the author, and offers an entry for it to request.
+    LastWriterWinsMap removedMap = new LastWriterWinsMap();
+    removedMap.put("offer", new byte[] {3});
+    removed.service.attachDigest(CHANNEL, removedMap);
+    fleet.advanceTime(5_000);
+    assertThat(sentBodies).containsOnly(checkedSummary);
+
+    endOutage();
+    fleet.advanceTime(5_000);
+    assertThat(map.get("offer")).containsExactly(3);
     assertThat(removedMap.get("code")).containsExactly(2);
   }
 
