@@ -2,6 +2,7 @@ package io.balticrelay.node;
 
 import io.balticrelay.node.BalticException.Reason;
 import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.identity.Credential;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.identity.Revocation;
 import io.balticrelay.protocol.membership.Membership;
@@ -21,6 +22,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,6 +80,11 @@ public final class BalticNode implements AutoCloseable {
   /** Returns this device's member id. */
   public MemberId getId() {
     return engine.identity.getMemberId();
+  }
+
+  /** Returns this device's credential, for {@link #addChannelMember(String, Credential)}. */
+  public Credential getCredential() {
+    return engine.identity.getCredential();
   }
 
   /**
@@ -539,18 +546,43 @@ public final class BalticNode implements AutoCloseable {
   }
 
   /**
-   * Adds {@code member} to a private channel that this device administers, also while offline. The
-   * member gets the keys, and so the whole history, once it follows the channel.
+   * Adds {@code member} to a private channel that this device administers. Unless this device knows
+   * its credential, it asks the reachable members for up to 10 s, and then fails with {@code
+   * KEY_UNAVAILABLE}; while offline it fails at once. The member can read the whole history.
    */
   public CompletableFuture<Void> addChannelMember(String channel, MemberId member) {
     Objects.requireNonNull(member, "member");
-    return futures.publishResult(changeRoster(channel, target -> target.setMember(member, true)));
+    return futures.publishResult(
+        computeRosterChange(channel, target -> target.tryAddMember(member))
+            .thenCompose(
+                isAdded ->
+                    isAdded
+                        ? CompletableFuture.completedFuture(null)
+                        : addAfterLookup(channel, member)));
+  }
+
+  /**
+   * Adds the device with the credential {@code member}, also while offline, and if that device has
+   * never connected. See {@link #getCredential} and {@link Credentials}.
+   */
+  public CompletableFuture<Void> addChannelMember(String channel, Credential member) {
+    Objects.requireNonNull(member, "member");
+    return futures.publishResult(changeRoster(channel, target -> target.addMember(member)));
+  }
+
+  private CompletableFuture<Void> addAfterLookup(String channel, MemberId member) {
+    return engine
+        .privateChannels
+        .getCredentialLookups()
+        .requestCredential(member)
+        .thenCompose(credential -> changeRoster(channel, target -> target.addMember(credential)));
   }
 
   /** Removes {@code member}. It can read nothing that an author posts after learning of this. */
-  public CompletableFuture<Void> removeChannelMember(String channel, MemberId member) {
+  public CompletableFuture<MemberRemoval> removeChannelMember(String channel, MemberId member) {
     Objects.requireNonNull(member, "member");
-    return futures.publishResult(changeRoster(channel, target -> target.setMember(member, false)));
+    return futures.publishResult(
+        computeRosterChange(channel, target -> target.removeMember(member)));
   }
 
   /** Stores and spreads the result of {@link Appointments#signAppointment}. */
@@ -561,16 +593,30 @@ public final class BalticNode implements AutoCloseable {
   }
 
   private CompletableFuture<Void> changeRoster(String channel, Consumer<PrivateChannel> change) {
+    return computeRosterChange(
+            channel,
+            target -> {
+              change.accept(target);
+              return true;
+            })
+        .thenAccept(isChanged -> {});
+  }
+
+  /** Returns the result of {@code change} once its statements are durable. */
+  private <T> CompletableFuture<T> computeRosterChange(
+      String channel, Function<PrivateChannel, T> change) {
     String name = resolveName(channel);
     ChannelId id = resolveId(channel);
+    CompletableFuture<T> result =
+        engine.calls.supplyResult(
+            engine.createLogGate(name),
+            () -> change.apply(engine.privateChannels.getChannel(name)));
     return syncAfter(
-            callback -> engine.store.syncWrites(id, callback),
-            engine.calls.runCall(
-                engine.createLogGate(name),
-                () -> change.accept(engine.privateChannels.getChannel(name))))
+            callback -> engine.store.syncWrites(id, callback), result.thenAccept(value -> {}))
         .thenCompose(
             synced ->
-                engine.diskReads.submitTask(() -> engine.privateChannels.writeRosterFile(name)));
+                engine.diskReads.submitTask(() -> engine.privateChannels.writeRosterFile(name)))
+        .thenCompose(written -> result);
   }
 
   /** Returns the roster of a followed private channel. */

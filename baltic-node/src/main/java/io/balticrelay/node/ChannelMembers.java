@@ -12,8 +12,7 @@ import java.util.Map;
  * @param version grows with each change
  * @param missingKeyCount the keys that other members have and this device lacks. Until it is 0,
  *     streams may wait and history pages may be incomplete.
- * @param unconfirmedMembers the members that are not known to have followed the channel, and so
- *     have no key. A mistyped id stays here.
+ * @param unconfirmedMembers the members that are not known to have followed the channel
  * @param names the display names of the members that have one and have posted
  */
 public record ChannelMembers(

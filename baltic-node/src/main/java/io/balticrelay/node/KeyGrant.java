@@ -14,7 +14,7 @@ record KeyGrant(ByteString epochId, MemberId recipient, ByteString wrappedKey) {
   static final String KIND = StatementSet.GRANT_KIND;
 
   /** Grants for the key in the recipient's credential. They replace none of {@link #KIND}. */
-  static final String CREDENTIAL_KIND = StatementSet.PRIVATE_KIND_PREFIX + "credential grants 1";
+  static final String CREDENTIAL_KIND = StatementSet.CREDENTIAL_GRANT_KIND;
 
   static final int MAX_COUNT_PER_STATEMENT = 128;
 

@@ -9,8 +9,9 @@ import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.port.Authenticator;
 import io.balticrelay.protocol.reconciliation.Statement;
 import io.balticrelay.protocol.reconciliation.StatementSet;
+import io.balticrelay.protocol.wire.WireWriter;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -51,6 +52,14 @@ final class KeyPublisher {
     return statements.getStatements(ChannelRoster.PUBLIC_KEY_KIND).stream().anyMatch(this::isOwn);
   }
 
+  void publishCredential(Credential member) {
+    addStatement(
+        MemberCredentials.KIND,
+        member.getMemberId().value(),
+        0,
+        WireWriter.encodeField(member::writeTo));
+  }
+
   /** Takes a {@code body} from {@link ChannelRoster#encodeChange}. */
   void publishMember(MemberId member, long version, ByteString body) {
     addStatement(ChannelRoster.MEMBER_KIND, member.value(), version, body);
@@ -82,54 +91,65 @@ final class KeyPublisher {
   }
 
   /**
-   * Signs the grants of {@code epochs} that members with a known public key lack.
+   * Signs the grants of {@code epochs} that members lack: to each known public key, and to {@code
+   * credentials}.
    *
    * @return true if it has declared an epoch that links them instead, which still needs its grants
    */
-  boolean publishGrants(KeyRing keyRing, List<KeyEpoch> epochs) {
+  boolean publishGrants(
+      KeyRing keyRing, List<KeyEpoch> epochs, Collection<Credential> credentials) {
     Map<MemberId, ByteString> publicKeys = keyRing.getRoster().getPublicKeys();
-    Map<ByteString, List<KeyGrant>> grantsByEpoch = new LinkedHashMap<>();
+    List<List<KeyGrant>> grantsByEpoch = new ArrayList<>();
+    List<KeyGrant> credentialGrants = new ArrayList<>();
     for (KeyEpoch epoch : epochs) {
-      for (Map.Entry<MemberId, ByteString> recipient : publicKeys.entrySet()) {
-        ByteString wrappedKey =
-            keyRing.needsGrant(epoch, recipient.getKey())
-                ? wrapper.wrapKey(recipient.getValue(), epoch.id(), keyRing.getKey(epoch))
-                : null;
-        if (wrappedKey != null) {
-          grantsByEpoch
-              .computeIfAbsent(epoch.id(), id -> new ArrayList<>())
-              .add(new KeyGrant(epoch.id(), recipient.getKey(), wrappedKey));
+      List<KeyGrant> grants = new ArrayList<>();
+      int previousCount = credentialGrants.size();
+      publicKeys.forEach(
+          (member, publicKey) -> {
+            if (keyRing.needsGrant(epoch, member)) {
+              addGrant(grants, keyRing, epoch, member, publicKey);
+            }
+          });
+      for (Credential credential : credentials) {
+        MemberId member = credential.getMemberId();
+        if (keyRing.isUngranted(epoch, member)) {
+          addGrant(
+              credentialGrants, keyRing, epoch, member, KeyWrapper.convertPublicKey(credential));
         }
+      }
+      if (!grants.isEmpty() || credentialGrants.size() > previousCount) {
+        grantsByEpoch.add(grants);
       }
       if (grantsByEpoch.size() > MAX_GRANTED_EPOCH_COUNT) {
         publishEpoch(keyRing);
         return true;
       }
     }
-    for (List<KeyGrant> grants : grantsByEpoch.values()) {
-      for (int start = 0; start < grants.size(); start += KeyGrant.MAX_COUNT_PER_STATEMENT) {
-        int end = Math.min(grants.size(), start + KeyGrant.MAX_COUNT_PER_STATEMENT);
-        addImmutableStatement(
-            KeyGrant.KIND,
-            getLastGrantVersion() + 1,
-            KeyGrant.encodeBody(grants.subList(start, end)));
-      }
-    }
+    grantsByEpoch.forEach(
+        grants -> signGrants(KeyGrant.KIND, grants, KeyGrant.MAX_COUNT_PER_STATEMENT));
+    // A statement for each recipient lets a removal withdraw only the grants of that device.
+    signGrants(KeyGrant.CREDENTIAL_KIND, credentialGrants, 1);
     return false;
   }
 
-  /** Grants the heads of {@code keyRing} that {@code member} lacks to its credential's key. */
-  void publishCredentialGrants(KeyRing keyRing, Credential member) {
-    ByteString publicKey = KeyWrapper.convertPublicKey(member);
-    for (KeyEpoch epoch : keyRing.findUngrantedHeads(member.getMemberId())) {
-      ByteString wrappedKey = wrapper.wrapKey(publicKey, epoch.id(), keyRing.getKey(epoch));
-      if (wrappedKey != null) {
-        KeyGrant grant = new KeyGrant(epoch.id(), member.getMemberId(), wrappedKey);
-        addImmutableStatement(
-            KeyGrant.CREDENTIAL_KIND,
-            keyRing.getRoster().getVersion(),
-            KeyGrant.encodeBody(List.of(grant)));
-      }
+  /** Adds nothing to {@code grants} if {@code publicKey} is invalid. */
+  private void addGrant(
+      List<KeyGrant> grants,
+      KeyRing keyRing,
+      KeyEpoch epoch,
+      MemberId member,
+      ByteString publicKey) {
+    ByteString wrappedKey = wrapper.wrapKey(publicKey, epoch.id(), keyRing.getKey(epoch));
+    if (wrappedKey != null) {
+      grants.add(new KeyGrant(epoch.id(), member, wrappedKey));
+    }
+  }
+
+  private void signGrants(String kind, List<KeyGrant> grants, int countPerStatement) {
+    long version = grants.isEmpty() ? 0 : getLastGrantVersion(kind);
+    for (int start = 0; start < grants.size(); start += countPerStatement) {
+      int end = Math.min(grants.size(), start + countPerStatement);
+      addImmutableStatement(kind, ++version, KeyGrant.encodeBody(grants.subList(start, end)));
     }
   }
 
@@ -150,8 +170,8 @@ final class KeyPublisher {
   }
 
   /** Grants are numbered, so that the quota evicts the oldest. */
-  private long getLastGrantVersion() {
-    return statements.getStatements(KeyGrant.KIND).stream()
+  private long getLastGrantVersion(String kind) {
+    return statements.getStatements(kind).stream()
         .filter(this::isOwn)
         .mapToLong(Statement::version)
         .max()
@@ -173,6 +193,7 @@ final class KeyPublisher {
     boolean isRepeatable =
         kind.equals(KeyGrant.KIND)
             || KeyGrant.isForCredential(statement)
+            || kind.equals(MemberCredentials.KIND)
             || kind.equals(ChannelRoster.PUBLIC_KEY_KIND);
     StatementSet.AddResult result =
         isRepeatable ? statements.keepStatement(statement) : statements.addStatement(statement);

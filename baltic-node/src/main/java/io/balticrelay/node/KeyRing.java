@@ -49,8 +49,8 @@ final class KeyRing {
   /** The statement that this device relies on, for each epoch and recipient. */
   private final Map<ByteString, Map<MemberId, Statement>> grants = new HashMap<>();
 
-  /** The recipients of this device's grants of {@link KeyGrant#CREDENTIAL_KIND}, by epoch. */
-  private final Map<ByteString, Set<MemberId>> credentialRecipients = new HashMap<>();
+  /** Like {@link #grants}, for {@link KeyGrant#CREDENTIAL_KIND}. */
+  private final Map<ByteString, Map<MemberId, Statement>> credentialGrants = new HashMap<>();
 
   /**
    * Takes the {@code linkedParentIds} of the epochs whose links this device has verified, and the
@@ -133,18 +133,10 @@ final class KeyRing {
           && roster.isListed(epoch.creator())) {
         grantableIds.add(epoch.id());
       }
-      if (KeyGrant.isForCredential(statement)) {
-        if (self.equals(signer)) {
-          credentialRecipients
-              .computeIfAbsent(epoch.id(), id -> new HashSet<>())
-              .add(grant.recipient());
-        }
-        continue;
-      }
       // Another member's false grant must not suppress the creator's.
       if (self.equals(signer) || (!epoch.creator().equals(self) && roster.isMember(signer))) {
         boolean isPreferred = self.equals(signer) || epoch.creator().equals(signer);
-        grants
+        (KeyGrant.isForCredential(statement) ? credentialGrants : grants)
             .computeIfAbsent(epoch.id(), id -> new TreeMap<>())
             .merge(grant.recipient(), statement, (known, added) -> isPreferred ? added : known);
       }
@@ -172,6 +164,10 @@ final class KeyRing {
 
   ChannelRoster getRoster() {
     return roster;
+  }
+
+  boolean hasAnyEpoch() {
+    return !epochs.isEmpty();
   }
 
   boolean hasEpoch(ByteString epochId) {
@@ -233,11 +229,14 @@ final class KeyRing {
   /** Returns the heads whose keys {@code member} gets from no grant that this device knows. */
   List<KeyEpoch> findUngrantedHeads(MemberId member) {
     List<KeyEpoch> ungranted = new ArrayList<>(heads);
-    ungranted.removeIf(
-        head ->
-            !lacksGrant(head, member)
-                || credentialRecipients.getOrDefault(head.id(), Set.of()).contains(member));
+    ungranted.removeIf(head -> !isUngranted(head, member));
     return ungranted;
+  }
+
+  /** Returns whether {@code member} has no grant of either kind for {@code epoch}. */
+  boolean isUngranted(KeyEpoch epoch, MemberId member) {
+    return lacksGrant(epoch, member)
+        && !credentialGrants.getOrDefault(epoch.id(), Map.of()).containsKey(member);
   }
 
   /** Returns the roster's exclusions that a child of {@code parents} would not inherit. */
@@ -263,7 +262,12 @@ final class KeyRing {
     for (ByteString id : findReachableIds(epochIds, childIds)) {
       if (shareableIds.contains(id) || (epochIds.contains(id) && epochs.containsKey(id))) {
         statements.add(getEpoch(id).statement());
-        statements.addAll(new LinkedHashSet<>(grants.getOrDefault(id, Map.of()).values()));
+        Map<MemberId, Statement> grantsByMember =
+            new TreeMap<>(credentialGrants.getOrDefault(id, Map.of()));
+        // The signers withdraw those of former members.
+        grantsByMember.keySet().removeIf(member -> !roster.isMember(member));
+        grantsByMember.putAll(grants.getOrDefault(id, Map.of()));
+        statements.addAll(new LinkedHashSet<>(grantsByMember.values()));
       }
     }
     return statements;

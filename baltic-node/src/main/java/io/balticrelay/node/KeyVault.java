@@ -13,6 +13,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -118,24 +119,26 @@ final class KeyVault {
     }
     // The newest grant links most of the older keys, at a fraction of the cost of unwrapping them.
     grantStatements.sort(Comparator.comparingLong(Statement::version).reversed());
-    Set<Statement> delayedGrants =
-        delayedGrantSelector.apply(
-            grantStatements.stream().filter(this::isForOwnCredential).collect(Collectors.toSet()));
-    Set<ByteString> delayedIds = new HashSet<>();
     for (Statement statement : grantStatements) {
-      for (KeyGrant grant : KeyGrant.parseStatement(statement)) {
-        KeyEpoch epoch = grant.recipient().equals(self) ? epochs.get(grant.epochId()) : null;
-        if (epoch == null || !roster.isListed(epoch.creator()) || keys.containsKey(epoch.id())) {
-          continue;
-        }
-        if (delayedGrants.contains(statement)) {
-          delayedIds.add(epoch.id());
-        } else if (addKey(epoch, unwrapKey(statement, grant))) {
-          ByteString key = Objects.requireNonNull(keys.get(epoch.id()));
-          sealedKeys.put(epoch.id(), crypto.sealKey(storageKey, epoch.id(), key));
-          unstoredIds.add(epoch.id());
-          followLinks(epoch, epochs);
-        }
+      if (!KeyGrant.isForCredential(statement)) {
+        decryptGrants(statement, roster, epochs);
+      }
+    }
+    // A removal withdraws the credential grants, also those of a signer that has yet to learn of
+    // it.
+    boolean isFormerMember = roster.isListed(self) && !roster.isMember(self);
+    Set<Statement> credentialGrants =
+        grantStatements.stream()
+            .filter(statement -> !isFormerMember && isUndecryptedCredentialGrant(statement))
+            .collect(Collectors.toCollection(LinkedHashSet::new));
+    Set<Statement> delayedGrants = delayedGrantSelector.apply(credentialGrants);
+    Set<ByteString> delayedIds = new HashSet<>();
+    for (Statement statement : credentialGrants) {
+      if (delayedGrants.contains(statement)) {
+        findUsableGrants(statement, roster, epochs)
+            .forEach(grant -> delayedIds.add(grant.epochId()));
+      } else {
+        decryptGrants(statement, roster, epochs);
       }
     }
     return new KeyRing(
@@ -149,10 +152,39 @@ final class KeyVault {
         delayedIds);
   }
 
-  private boolean isForOwnCredential(Statement statement) {
+  private boolean isUndecryptedCredentialGrant(Statement statement) {
     return KeyGrant.isForCredential(statement)
-        && KeyGrant.parseStatement(statement).stream()
-            .anyMatch(grant -> grant.recipient().equals(self));
+        && KeyGrant.parseStatement(statement).stream().anyMatch(this::hasMissingKey);
+  }
+
+  private boolean hasMissingKey(KeyGrant grant) {
+    return grant.recipient().equals(self) && !keys.containsKey(grant.epochId());
+  }
+
+  /** Returns the grants of missing keys whose epochs a listed device has declared. */
+  private List<KeyGrant> findUsableGrants(
+      Statement statement, ChannelRoster roster, Map<ByteString, KeyEpoch> epochs) {
+    List<KeyGrant> grants = new ArrayList<>();
+    for (KeyGrant grant : KeyGrant.parseStatement(statement)) {
+      KeyEpoch epoch = hasMissingKey(grant) ? epochs.get(grant.epochId()) : null;
+      if (epoch != null && roster.isListed(epoch.creator())) {
+        grants.add(grant);
+      }
+    }
+    return grants;
+  }
+
+  private void decryptGrants(
+      Statement statement, ChannelRoster roster, Map<ByteString, KeyEpoch> epochs) {
+    for (KeyGrant grant : findUsableGrants(statement, roster, epochs)) {
+      KeyEpoch epoch = Objects.requireNonNull(epochs.get(grant.epochId()));
+      if (addKey(epoch, unwrapKey(statement, grant))) {
+        ByteString key = Objects.requireNonNull(keys.get(epoch.id()));
+        sealedKeys.put(epoch.id(), crypto.sealKey(storageKey, epoch.id(), key));
+        unstoredIds.add(epoch.id());
+        followLinks(epoch, epochs);
+      }
+    }
   }
 
   private @Nullable ByteString unwrapKey(Statement statement, KeyGrant grant) {

@@ -19,6 +19,7 @@ import io.balticrelay.protocol.replication.ReplicateRequest;
 import io.balticrelay.protocol.sync.Digest;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -59,8 +60,7 @@ final class PrivateChannel {
   private final PrivateReader reader;
   private final Alarm updateAlarm;
   private final Alarm grantAlarm;
-  private final CredentialExchange credentials;
-  private final Alarm credentialAlarm;
+  private final UnsentAdditions unsentAdditions;
 
   private volatile KeyRing keyRing;
 
@@ -111,8 +111,7 @@ final class PrivateChannel {
     reader = new PrivateReader(engine, id, crypto, copy, this::getKeyRing);
     updateAlarm = new Alarm(engine.scheduler, () -> runIfOpen(this::applyChanges));
     grantAlarm = new Alarm(engine.scheduler, () -> runIfOpen(this::grantAllHeads));
-    credentials = new CredentialExchange(engine, id, copy);
-    credentialAlarm = new Alarm(engine.scheduler, () -> runIfOpen(this::retryCredentialGrants));
+    unsentAdditions = new UnsentAdditions(engine);
     statements.addListener(
         statement -> {
           if (statement.isPrivate()) {
@@ -233,9 +232,10 @@ final class PrivateChannel {
   }
 
   private void publishGrants(Function<KeyRing, List<KeyEpoch>> epochSelector) {
+    Collection<Credential> credentials = findCredentials(listCredentialRecipients()).values();
     boolean hasLinkedEpochs;
     do {
-      hasLinkedEpochs = publisher.publishGrants(keyRing, epochSelector.apply(keyRing));
+      hasLinkedEpochs = publisher.publishGrants(keyRing, epochSelector.apply(keyRing), credentials);
       refreshKeyRing();
     } while (hasLinkedEpochs);
   }
@@ -267,8 +267,11 @@ final class PrivateChannel {
     publisher.withdrawCredentialGrants(keyRing.getRoster());
     copy.updateFile(vault.getSealedKeys());
     boolean areKeysStored = tryTask(vault::storeKeys);
-    publishGrants(KeyRing::getOwnHeads);
-    publishCredentialGrants();
+    publishMissingCredentials();
+    publishGrants(
+        keyRing.getRoster().isMember(self) && !hasOtherFollower()
+            ? KeyRing::getHeads
+            : KeyRing::getOwnHeads);
     hasUnpublishedChanges = !areKeysStored;
   }
 
@@ -287,32 +290,50 @@ final class PrivateChannel {
   }
 
   /**
-   * Posts that were saved while this device was the only member must not depend on it until a new
-   * member follows. Their key therefore travels with the addition, under that member's credential.
-   * It waits for no roster check, since a removal withdraws it during the recipient's {@link
-   * CredentialGrantDelay}.
+   * Returns the members whose grants use their credentials: those that have not followed. An
+   * unchecked addition waits for its roster check if another member can grant the keys. Otherwise
+   * they must survive the loss of this device, so the grant travels with the addition, and a
+   * removal withdraws it during the recipient's {@link CredentialGrantDelay}.
    */
-  private void publishCredentialGrants() {
-    if (!keyRing.getRoster().isMember(self) || hasKeyRecipient()) {
-      return;
+  private List<MemberId> listCredentialRecipients() {
+    List<MemberId> recipients = listOtherMembers();
+    if (hasOtherFollower()) {
+      recipients.removeAll(keyRing.getRoster().getPublicKeys().keySet());
+      recipients.removeAll(uncheckedAdditions.getMembers());
     }
-    for (MemberId member : keyRing.getRoster().getMembers()) {
-      if (!keyRing.findUngrantedHeads(member).isEmpty()) {
-        Credential credential = credentials.requestCredential(member);
-        if (credential == null) {
-          // This device may yet get a link to the member, which no statement reports.
-          credentialAlarm.scheduleWithin(RETRY_DELAY_MILLIS);
-        } else {
-          publisher.publishCredentialGrants(keyRing, credential);
-        }
-      }
-    }
-    refreshKeyRing();
+    return recipients;
   }
 
-  private void retryCredentialGrants() {
-    publishChanges();
-    publishCredentialGrants();
+  private List<MemberId> listOtherMembers() {
+    List<MemberId> others = keyRing.getRoster().getMembers();
+    others.remove(self);
+    return others;
+  }
+
+  /** Returns whether another member has followed, and its addition has had a roster check. */
+  private boolean hasOtherFollower() {
+    Set<MemberId> uncheckedMembers = uncheckedAdditions.getMembers();
+    return keyRing.getRoster().getPublicKeys().keySet().stream()
+        .anyMatch(member -> !member.equals(self) && !uncheckedMembers.contains(member));
+  }
+
+  private Map<MemberId, Credential> findCredentials(List<MemberId> members) {
+    return MemberCredentials.findCredentials(statements, members, engine.identity::isTrusted);
+  }
+
+  /** An appointment has no credentials, and neither has an addition by an earlier release. */
+  private void publishMissingCredentials() {
+    if (!keyRing.getRoster().isMember(self)) {
+      return;
+    }
+    List<MemberId> members = listCredentialRecipients();
+    members.removeAll(findCredentials(members).keySet());
+    for (MemberId member : members) {
+      Credential credential = StoredCredentials.findCredential(engine, member);
+      if (credential != null) {
+        publisher.publishCredential(credential);
+      }
+    }
   }
 
   ChannelAccess getAccess() {
@@ -345,7 +366,42 @@ final class PrivateChannel {
         Collections.unmodifiableMap(names));
   }
 
-  void setMember(MemberId member, boolean isMember) {
+  /** Adds {@code member} if this device has its credential, and returns whether it has. */
+  boolean tryAddMember(MemberId member) {
+    checkChange(member, true);
+    Credential published = findCredentials(List.of(member)).get(member);
+    Credential credential =
+        published == null ? StoredCredentials.findCredential(engine, member) : published;
+    if (credential != null) {
+      addMember(credential);
+    }
+    return credential != null;
+  }
+
+  void addMember(Credential credential) {
+    MemberId member = credential.getMemberId();
+    checkChange(member, true);
+    if (!engine.identity.isTrusted(credential)) {
+      throw new IllegalArgumentException(
+          "the deployment's authority has not signed this credential of " + member);
+    }
+    // Written first, so that no crash leaves the addition without it.
+    publisher.publishCredential(credential);
+    unsentAdditions.recordAddition(member, keyRing.getRoster().isListed(member));
+    signChange(member, true);
+  }
+
+  MemberRemoval removeMember(MemberId member) {
+    checkChange(member, false);
+    signChange(member, false);
+    ChannelRoster roster = keyRing.getRoster();
+    // A third member may have declared and granted a key that has not arrived here.
+    boolean mayHaveKey =
+        keyRing.hasAnyEpoch() || roster.getMembers().size() + roster.getFormerMembers().size() > 2;
+    return new MemberRemoval(!unsentAdditions.recordRemoval(member) && mayHaveKey);
+  }
+
+  private void checkChange(MemberId member, boolean isMember) {
     publishChanges();
     ChannelRoster roster = keyRing.getRoster();
     if (!roster.getAdministrator().equals(self)) {
@@ -362,6 +418,11 @@ final class PrivateChannel {
       throw new IllegalArgumentException(
           "a private channel has at most " + ChannelMembers.MAX_MEMBER_COUNT + " members");
     }
+  }
+
+  /** Signs an addition or a removal, without the checks and the credential of its callers. */
+  void signChange(MemberId member, boolean isMember) {
+    ChannelRoster roster = keyRing.getRoster();
     long version = roster.computeNextVersion(engine.scheduler.getWallTimeMillis());
     ownChanges.forgetChange(member);
     if (isMember && !roster.isMember(member)) {
@@ -580,12 +641,9 @@ final class PrivateChannel {
   /** Implements {@link PrivacyPolicy#hasKeyRecipient}. */
   boolean hasKeyRecipient() {
     refreshKeyRing();
-    ChannelRoster roster = keyRing.getRoster();
-    List<MemberId> others = roster.getMembers();
-    others.remove(self);
-    Set<MemberId> recipients = new HashSet<>(roster.getPublicKeys().keySet());
-    recipients.removeAll(uncheckedAdditions.getMembers());
-    return others.isEmpty() || !Collections.disjoint(others, recipients);
+    return hasOtherFollower()
+        || listOtherMembers().isEmpty()
+        || !findCredentials(listOtherMembers()).isEmpty();
   }
 
   /** Only its statement lets this device derive and grant an own key again. */

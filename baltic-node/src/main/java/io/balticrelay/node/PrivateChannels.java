@@ -38,6 +38,7 @@ final class PrivateChannels implements PrivacyPolicy, AutoCloseable {
 
   private final MemberId self;
   private final RosterFiles rosterFiles;
+  private final CredentialLookups credentialLookups;
   private final Map<String, PrivateChannel> channelsByName = new ConcurrentHashMap<>();
 
   /** Includes unfollowed channels, on whose messages later posts still depend. */
@@ -61,6 +62,11 @@ final class PrivateChannels implements PrivacyPolicy, AutoCloseable {
     this.self = self;
     rosterFiles = new RosterFiles(dataDirectory);
     rosterFiles.getNames().forEach(this::addName);
+    credentialLookups = new CredentialLookups(engine);
+  }
+
+  CredentialLookups getCredentialLookups() {
+    return credentialLookups;
   }
 
   /** Makes other channels' posts use the alias of {@code name}, if that is private. */
@@ -124,7 +130,6 @@ final class PrivateChannels implements PrivacyPolicy, AutoCloseable {
   public void onChannelOpened(ChannelId channel, StatementSet statements) {
     StatementCopy copy = new StatementCopy(engine, channel, statements, rosterFiles);
     copies.put(channel, copy);
-    new CredentialExchange(engine, channel, copy).startServing();
     if (isStarted) {
       scheduleRestore(channel, copy, 0);
     }

@@ -42,6 +42,9 @@ final class StoredCredentials {
 
   /** Returns the verified or the stored credential of {@code member}, or null. */
   static @Nullable Credential findCredential(NodeEngine engine, MemberId member) {
+    if (member.equals(engine.identity.getMemberId())) {
+      return engine.identity.getCredential();
+    }
     Credential cached = engine.identity.findTrustedCredential(member);
     byte[] bytes =
         cached == null ? engine.store.getState().readValue(STATE_KEY_PREFIX + member) : null;

@@ -87,7 +87,7 @@ final class FullDiskGrantTest extends OfflineChannelFixture {
                 Set.of(),
                 grants -> Set.of());
     new KeyPublisher(id, statements, creator.authenticator, crypto, wrapper)
-        .publishGrants(keyRing, keyRing.getHeads());
+        .publishGrants(keyRing, keyRing.getHeads(), List.of());
     return statements.getItems(0, -1);
   }
 }

@@ -131,7 +131,10 @@ final class KeyDistributionTest extends OfflineChannelFixture {
 
   @Test
   void soleMemberGrantsToTheCredentialOfAPeerFromBeforeItsRestart() throws IOException {
+    // The fixture gives a stopped node no credential.
+    creator.stopNode(true);
     NodeEngine member = startEngine("member");
+    creator = startEngine("creator");
     assertThat(creator.identity.isTrusted(member.authenticator.getCredential())).isTrue();
     Membership.LinkStatus link = new Membership.LinkStatus(getId(member), "", false, List.of(), 1);
     awaitResult(creator.calls.runCall(() -> creator.events.onLinkUp(link)));
@@ -319,7 +322,7 @@ final class KeyDistributionTest extends OfflineChannelFixture {
     copyStatements(creator, reader, statement -> true);
     assertThat(getAccess(node)).isEqualTo(ChannelAccess.NOT_A_MEMBER);
     setMember(node.getId(), true);
-    copyStatements(creator, reader, statement -> true);
+    copyStatements(creator, reader, statement -> !KeyGrant.isForCredential(statement));
     assertThat(getAccess(node)).isEqualTo(ChannelAccess.AWAITING_KEY);
     copyStatements(reader, creator, statement -> true);
     waitUntil(() -> !findGrants(creator, reader).isEmpty());
@@ -405,7 +408,7 @@ final class KeyDistributionTest extends OfflineChannelFixture {
             statement.kind().equals(ChannelRoster.MEMBER_KIND)
                 || !creator.identity.getMemberId().equals(statement.getSignerId()));
     Post sealed = encryptPost(author);
-    copyStatements(author, creator, statement -> true);
+    copyStatements(author, creator, statement -> !KeyGrant.isForCredential(statement));
     appendPost(creator, author, channel, sealed);
     setMember(authorId, false);
     assertThat(creator.privateChannels.openPost(channel, authorId, sealed, 1))

@@ -86,12 +86,25 @@ abstract class OfflineChannelFixture {
     awaitResult(new BalticNode(target).awaitMessageCount(name, 1));
   }
 
+  /** An id without a running node is added without a credential, as by an earlier release. */
   void setMember(MemberId member, boolean isMember) {
-    BalticNode node = new BalticNode(creator);
-    awaitResult(
-        isMember
-            ? node.addChannelMember(channel, member)
-            : node.removeChannelMember(channel, member));
+    setMember(creator, member, isMember);
+  }
+
+  void setMember(NodeEngine administrator, MemberId member, boolean isMember) {
+    BalticNode node = new BalticNode(administrator);
+    if (!isMember) {
+      awaitResult(node.removeChannelMember(channel, member));
+    } else if (engines.stream().anyMatch(engine -> getId(engine).equals(member))) {
+      awaitResult(node.addChannelMember(channel, member));
+    } else {
+      addWithoutCredential(administrator, member);
+    }
+  }
+
+  void addWithoutCredential(NodeEngine administrator, MemberId member) {
+    PrivateChannel target = getChannel(administrator);
+    awaitResult(administrator.calls.runCall(() -> target.signChange(member, true)));
   }
 
   /** Adds members that have published a public key and run no node. */
@@ -120,8 +133,26 @@ abstract class OfflineChannelFixture {
   NodeEngine startEngine(String name) throws IOException {
     NodeEngine engine =
         NodeEngine.startNode(new TestDeployment(directory).createBuilder(name).setOffline(true));
+    // A new device and the running ones know each other's credentials, as after a link.
+    if (engines.stream().noneMatch(other -> getId(other).equals(getId(engine)))) {
+      for (NodeEngine other : engines) {
+        storeCredential(other, engine);
+        storeCredential(engine, other);
+      }
+    }
     engines.add(engine);
     return engine;
+  }
+
+  /** Does nothing if {@code target} has stopped. */
+  private static void storeCredential(NodeEngine target, NodeEngine peer) {
+    Runnable task =
+        () -> {
+          if (target.identity.isTrusted(peer.identity.getCredential())) {
+            StoredCredentials.storeCredential(target, getId(peer));
+          }
+        };
+    awaitResult(target.calls.runCall(task).exceptionally(closed -> null));
   }
 
   NodeEngine startMember(String name) throws IOException {

@@ -220,7 +220,13 @@ final class PrivateChannelTest {
     deployment.createBuilder("member");
     MemberId memberId =
         DeviceIdentity.loadIdentity(deployment.getDataDirectory("member")).getMemberId();
-    awaitResult(creator.addChannelMember(channel, memberId));
+    // An appointment lists the member without its credential, so it has no grant.
+    ChannelMembers roster =
+        new ChannelMembers(creator.getId(), List.of(creator.getId(), memberId), List.of(), 1, 0);
+    awaitResult(
+        creator.applyAppointment(
+            channel,
+            Appointments.signAppointment(Authority.fromSeed(1), channel, creator.getId(), roster)));
     BalticNode keyHolder = startMember("key-holder");
     saveText(creator, "private");
     awaitResult(creator.postMessage(CHANNEL, encodeText("open")).saved());
@@ -308,7 +314,7 @@ final class PrivateChannelTest {
             Appointments.signAppointment(
                 Authority.fromSeed(1), channel, successor.getId(), roster)));
     awaitResult(successor.removeChannelMember(channel, creator.getId()));
-    awaitResult(creator.addChannelMember(channel, unconfirmed.getId()));
+    awaitResult(creator.addChannelMember(channel, unconfirmed.getCredential()));
     awaitResult(creator.removeChannelMember(channel, successor.getId()));
     awaitResult(creator.connect());
     BalticNode added = startFollower("added");

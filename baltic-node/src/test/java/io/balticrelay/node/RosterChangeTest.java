@@ -610,7 +610,7 @@ final class RosterChangeTest extends OfflineChannelFixture {
     appointAdministrator(successor, successor);
     setMember(OTHER_ID, false);
     addStatements(successor, List.of(copyChange(creator, OTHER_ID, FUTURE_VERSION)));
-    awaitResult(new BalticNode(successor).addChannelMember(channel, OTHER_ID));
+    setMember(successor, OTHER_ID, true);
 
     appointAdministrator(successor, creator);
 

@@ -24,8 +24,8 @@ final class WithheldKeyTest extends OfflineChannelFixture {
   void deliverPosts() throws IOException {
     keyOwner = startMember("owner");
     NodeEngine absent = startMember("absent");
-    // Without the creator's epoch and public key, the owner creates an epoch and cannot grant it.
-    // Another member's public key keeps it from granting the key to the creator's credential.
+    // Without the creator's epoch and public key, the owner creates an epoch and grants it only to
+    // the creator's credential. It withholds that grant.
     copyStatements(
         creator,
         keyOwner,
@@ -33,7 +33,7 @@ final class WithheldKeyTest extends OfflineChannelFixture {
             statement.kind().equals(ChannelRoster.MEMBER_KIND)
                 || getId(absent).equals(statement.getSignerId()));
     unreadablePost = encryptPost(keyOwner);
-    copyAllStatements(keyOwner, creator);
+    copyStatements(keyOwner, creator, statement -> !KeyGrant.isForCredential(statement));
     assertThat(isReadable(creator, keyOwner, unreadablePost)).isFalse();
     appendPost(creator, keyOwner, channel, unreadablePost);
 

@@ -14,6 +14,7 @@ import io.balticrelay.protocol.discovery.JoinReply;
 import io.balticrelay.protocol.discovery.ReachabilityRequest;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.link.Hello;
+import io.balticrelay.protocol.membership.CredentialQuery;
 import io.balticrelay.protocol.membership.Disconnect;
 import io.balticrelay.protocol.membership.DuplicateIdentityNotice;
 import io.balticrelay.protocol.membership.Heartbeat;
@@ -104,6 +105,7 @@ public final class FrameCodec {
       case FrameTypes.ROOT_LIST -> RootList.readFrom(reader);
       case FrameTypes.REVOCATION_NOTICE -> RevocationNotice.readFrom(reader);
       case FrameTypes.DUPLICATE_IDENTITY_NOTICE -> DuplicateIdentityNotice.readFrom(reader);
+      case FrameTypes.CREDENTIAL_QUERY -> CredentialQuery.readFrom(reader);
       case FrameTypes.CONTACT_QUERY -> ContactQuery.readFrom(reader);
       case FrameTypes.REACHABILITY_REQUEST -> ReachabilityRequest.readFrom(reader);
       case FrameTypes.STATUS -> StatusFrame.readFrom(ChannelId.readFrom(reader), reader);

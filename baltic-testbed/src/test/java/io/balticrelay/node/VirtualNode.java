@@ -117,6 +117,12 @@ public final class VirtualNode {
         });
   }
 
+  /** Adds {@code member} as an earlier release did, without publishing its credential. */
+  public CompletableFuture<Void> addWithoutCredential(String channel, MemberId member) {
+    return engine.calls.runCall(
+        () -> engine.privateChannels.getChannel(channel).signChange(member, true));
+  }
+
   public void closeNode() {
     threads.runClosingCall(node::close);
   }

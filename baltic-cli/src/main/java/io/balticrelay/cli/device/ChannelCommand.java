@@ -5,7 +5,9 @@ import io.balticrelay.cli.http.Json;
 import io.balticrelay.node.Appointments;
 import io.balticrelay.node.ChannelMembers;
 import io.balticrelay.node.ChannelNames;
+import io.balticrelay.node.Credentials;
 import io.balticrelay.node.identity.Authority;
+import io.balticrelay.protocol.identity.Credential;
 import io.balticrelay.protocol.identity.MemberId;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -56,7 +58,8 @@ public final class ChannelCommand {
       name = "add-member",
       description = {
         "Add a member to a private channel. It gets the history once it follows.",
-        "Only the authority knows which ids are enrolled, so pass --deployment if you have it."
+        "Without --credential or --deployment, the node asks the members in reach for the",
+        "device's credential, and fails if none has it within 10 s."
       },
       footer = {
         "",
@@ -69,27 +72,33 @@ public final class ChannelCommand {
       @Option(
               names = "--deployment",
               paramLabel = "AUTHORITY_DIR",
-              description = "Refuse an id that this authority has not enrolled, or has revoked.")
+              description =
+                  "Take the credential from this authority, and refuse an unknown or revoked id.")
           @Nullable Path authorityDirectory,
+      @Option(
+              names = "--credential",
+              paramLabel = "CREDENTIAL",
+              description = "The output of 'device credential' on the device to add.")
+          @Nullable String credentialOption,
       @Mixin JsonOption json)
       throws IOException {
     MemberId member = MemberId.parse(target.memberId);
+    String credential = credentialOption;
     if (authorityDirectory != null) {
-      checkEnrollment(Authority.loadKey(authorityDirectory), member, false, "omit --deployment");
+      Authority authority = Authority.loadKey(authorityDirectory);
+      checkEnrollment(authority, member, credential != null, "omit --deployment");
+      Credential enrolled = authority.findCredential(member);
+      if (credential == null && enrolled != null) {
+        credential = Credentials.formatCredential(enrolled);
+      }
     }
     ApiClient client = ApiClient.forDataDirectory(data.directory);
-    client.sendRequest("PUT", target.getMemberPath());
+    String query = credential == null ? "" : "?credential=" + ApiClient.encodeComponent(credential);
+    client.sendRequest("PUT", target.getMemberPath() + query);
     boolean isConfirmed = isConfirmed(fetchRoster(client, target.channel), member);
     Map<String, Object> result = target.describeArguments();
     result.put("confirmed", isConfirmed);
     json.printResult("added member " + target.memberId, result);
-    if (!isConfirmed && authorityDirectory == null) {
-      System.err.println(
-          "baltic: no device with id "
-              + member
-              + " is known to follow this channel, so it has no key yet. If the id is wrong, run"
-              + " 'baltic channel remove-member'.");
-    }
   }
 
   private static boolean isConfirmed(ChannelMembers roster, MemberId member) {
@@ -126,8 +135,17 @@ public final class ChannelCommand {
   void removeMember(@Mixin DataOption data, @Mixin MemberArguments target, @Mixin JsonOption json)
       throws IOException {
     String path = target.getMemberPath();
-    ApiClient.forDataDirectory(data.directory).sendRequest("DELETE", path);
-    json.printResult("removed member " + target.memberId, target.describeArguments());
+    JsonNode removal = ApiClient.forDataDirectory(data.directory).sendRequest("DELETE", path);
+    boolean isKeyDisclosed = removal.path("keyDisclosed").asBoolean(true);
+    Map<String, Object> result = target.describeArguments();
+    result.put("keyDisclosed", isKeyDisclosed);
+    json.printResult(
+        "removed member "
+            + target.memberId
+            + (isKeyDisclosed
+                ? "; it may have the key of the earlier posts"
+                : "; no key was sent to it"),
+        result);
   }
 
   @Command(

@@ -5,6 +5,7 @@ import io.balticrelay.cli.ExitCodes;
 import io.balticrelay.cli.http.Json;
 import io.balticrelay.node.Addresses;
 import io.balticrelay.node.AuthorityAttestations;
+import io.balticrelay.node.Credentials;
 import io.balticrelay.node.NodeConfiguration;
 import io.balticrelay.node.Revocations;
 import io.balticrelay.node.identity.Authority;
@@ -132,6 +133,17 @@ public final class DeviceCommand {
             + " of deployment "
             + identity.getDeploymentId(),
         describeIdentity(identity));
+  }
+
+  @Command(
+      name = "credential",
+      description = "On the device: print its credential, for 'channel add-member --credential'.",
+      footer = {"", "Example:", "  baltic device credential --data phone1"})
+  void printCredential(@Mixin DataOption data, @Mixin JsonOption json) throws IOException {
+    DeviceIdentity identity = DeviceIdentity.loadIdentity(data.directory);
+    String credential = Credentials.formatCredential(identity.getCredential());
+    json.printResult(
+        credential, Json.createObject("id", identity.getMemberId(), "credential", credential));
   }
 
   @Command(

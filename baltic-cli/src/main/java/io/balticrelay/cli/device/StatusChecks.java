@@ -116,7 +116,7 @@ final class StatusChecks {
                 "fewer than three other members have acknowledged " + channelCount + " channels",
                 "Keep three members online that are not retiring and have space. A damaged log must be repaired first."
                     + " Members that pruned a channel before its retention was turned off do not count."
-                    + " A private channel also needs an online follower with its keys, unless all members have followed it; see 'baltic channel list'."
+                    + " A private channel also needs an online follower with its keys, unless every member has a grant, which repeating 'baltic channel add-member' ensures."
                     + " If this device is a member of one that it has never followed, follow it, so that it can grant its keys.")
             : Finding.createWarning(
                 "copies",
@@ -133,8 +133,8 @@ final class StatusChecks {
                 channel + ": " + unsavedCount + " own posts are not yet saved",
                 "Stay online until they are, before you erase or retire this device."
                     + (ChannelNames.isPrivate(channel)
-                        ? " Another member must have followed the channel; see 'baltic channel list'."
-                            + " A private post also waits for 8 s of connection, and for a carrier's roster."
+                        ? " A private post waits for 8 s of connection, and for a carrier's roster."
+                            + " If an earlier release added the members and none has followed, repeat 'baltic channel add-member'."
                         : " A post waits up to 40 s of connection for an earlier post in a private channel.")));
   }
 

@@ -2,8 +2,12 @@ package io.balticrelay.cli.http;
 
 import io.balticrelay.node.BalticNode;
 import io.balticrelay.node.ChannelMembers;
+import io.balticrelay.node.Credentials;
+import io.balticrelay.protocol.identity.Credential;
 import io.balticrelay.protocol.identity.MemberId;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** The routes that create and administer private channels. */
 final class PrivateChannelRoutes {
@@ -27,16 +31,33 @@ final class PrivateChannelRoutes {
                     .thenApply(PrivateChannelRoutes::describeMembers)));
     router.addRoute(
         "PUT",
-        membersPath + "/{member}",
+        membersPath + "/{member}?credential",
         (exchange, path) ->
             exchange.sendEmptyWhenComplete(
-                node.addChannelMember(path.get(0), MemberId.parse(path.get(1)))));
+                addMember(
+                    node,
+                    path.get(0),
+                    MemberId.parse(path.get(1)),
+                    exchange.getParameter("credential"))));
     router.addRoute(
         "DELETE",
         membersPath + "/{member}",
         (exchange, path) ->
-            exchange.sendEmptyWhenComplete(
-                node.removeChannelMember(path.get(0), MemberId.parse(path.get(1)))));
+            exchange.sendJsonWhenComplete(
+                node.removeChannelMember(path.get(0), MemberId.parse(path.get(1)))
+                    .thenApply(
+                        removal -> Json.createObject("keyDisclosed", removal.isKeyDisclosed()))));
+    router.addRoute(
+        "GET",
+        "/v1/credential",
+        (exchange, path) ->
+            exchange.sendJsonWhenComplete(
+                CompletableFuture.completedFuture(
+                    Json.createObject(
+                        "id",
+                        node.getId(),
+                        "credential",
+                        Credentials.formatCredential(node.getCredential())))));
     router.addBodyRoute(
         "/v1/channels/{channel}/administrator",
         (exchange, path) ->
@@ -53,6 +74,19 @@ final class PrivateChannelRoutes {
         "/v1/attestations",
         (exchange, path) ->
             exchange.sendEmptyWhenComplete(node.applyAttestation(exchange.getBodyText())));
+  }
+
+  private static CompletableFuture<Void> addMember(
+      BalticNode node, String channel, MemberId member, @Nullable String credentialText) {
+    if (credentialText == null) {
+      return node.addChannelMember(channel, member);
+    }
+    Credential credential = Credentials.parseCredential(credentialText);
+    if (!credential.getMemberId().equals(member)) {
+      throw new IllegalArgumentException(
+          "credential is that of member " + credential.getMemberId() + ", expected " + member);
+    }
+    return node.addChannelMember(channel, credential);
   }
 
   private static Map<String, Object> describeMembers(ChannelMembers members) {

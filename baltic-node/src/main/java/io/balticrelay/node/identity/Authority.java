@@ -112,6 +112,19 @@ public final class Authority {
     return roster != null && roster.hasDevice(member);
   }
 
+  /** Returns the credential of {@code member}, or null if the roster lacks its public key. */
+  public @Nullable Credential findCredential(MemberId member) throws IOException {
+    byte[] devicePublicKey = roster == null ? null : roster.findPublicKey(member);
+    return devicePublicKey == null || !MemberId.fromPublicKey(devicePublicKey).equals(member)
+        ? null
+        : signCredential(devicePublicKey);
+  }
+
+  private Credential signCredential(byte[] devicePublicKey) {
+    return new Credential(
+        devicePublicKey, signer.signMessage(Statements.encodeCredential(devicePublicKey)));
+  }
+
   /** Returns whether the roster marks {@code member} as revoked, also if it lacks that device. */
   public boolean isRevoked(MemberId member) {
     return roster != null && roster.isRevoked(member);
@@ -176,8 +189,7 @@ public final class Authority {
 
   Enrollment.Approval approveKey(
       byte[] devicePublicKey, DeviceClass deviceClass, @Nullable String name) {
-    byte[] signature = signer.signMessage(Statements.encodeCredential(devicePublicKey));
-    Credential credential = new Credential(devicePublicKey, signature);
+    Credential credential = signCredential(devicePublicKey);
     ByteString nameCertificate =
         name == null ? ByteString.EMPTY : DisplayName.signName(this, credential, name);
     if (roster != null) {

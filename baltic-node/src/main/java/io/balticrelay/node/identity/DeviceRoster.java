@@ -81,6 +81,13 @@ final class DeviceRoster {
     return true;
   }
 
+  /** Returns the recorded public key of {@code id}, or null. */
+  byte @Nullable [] findPublicKey(MemberId id) throws IOException {
+    return Files.exists(directory.resolve(id + KEY_SUFFIX))
+        ? new SecretDirectory(directory).readHex(id + KEY_SUFFIX, CryptoProvider.KEY_BYTES)
+        : null;
+  }
+
   boolean hasDevice(MemberId id) {
     return Files.exists(directory.resolve(id.toString()));
   }

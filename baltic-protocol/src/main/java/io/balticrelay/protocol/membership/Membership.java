@@ -2,6 +2,7 @@ package io.balticrelay.protocol.membership;
 
 import io.balticrelay.protocol.discovery.NetworkProblem;
 import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.identity.Credential;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.identity.Revocation;
 import io.balticrelay.protocol.overlay.NatType;
@@ -95,6 +96,12 @@ public interface Membership {
    */
   @Nullable MemberId getDuplicateIdentityReporter();
 
+  /**
+   * Asks the members within {@code maxHopCount} links for the credential of {@code member}, once.
+   * {@link Listener#onCredentialReceived} takes the replies.
+   */
+  void requestCredential(MemberId member, int maxHopCount);
+
   /** Whether the member is online, and whether it has a link. */
   enum State {
     OFFLINE,
@@ -123,6 +130,16 @@ public interface Membership {
     default void onLinkUp(LinkStatus link) {}
 
     default void onLinkDown(MemberId peer) {}
+
+    /**
+     * Returns the credential with which to answer a request for that of {@code member}, or null.
+     */
+    default @Nullable Credential findCredential(MemberId member) {
+      return null;
+    }
+
+    /** Reports a reply to {@link #requestCredential}, which may be forged or unsolicited. */
+    default void onCredentialReceived(Credential credential) {}
 
     /** Reports a new revocation. {@code member} may be this device. */
     default void onMemberRevoked(MemberId member) {}

@@ -46,6 +46,9 @@ public final class StatementSet implements ReconciledSet<Statement> {
   /** The kind of the grants of a private channel, which later grants make redundant. */
   public static final String GRANT_KIND = PRIVATE_KIND_PREFIX + "grants 1";
 
+  /** Like {@link #GRANT_KIND}, for the key in the recipient's credential. */
+  public static final String CREDENTIAL_GRANT_KIND = PRIVATE_KIND_PREFIX + "credential grants 1";
+
   private static final String KEY_PREFIX = "statement-";
 
   /** Equal versions are ordered by their fingerprints, so that all members keep the same one. */
@@ -79,12 +82,15 @@ public final class StatementSet implements ReconciledSet<Statement> {
   private enum Category {
     GENERAL,
     GRANT,
+    CREDENTIAL_GRANT,
     /** Never evicted, since the history needs all. Its excess counts in the {@link SharedQuota}. */
     PERMANENT;
 
     static Category fromKind(String kind) {
       if (kind.equals(GRANT_KIND)) {
         return GRANT;
+      } else if (kind.equals(CREDENTIAL_GRANT_KIND)) {
+        return CREDENTIAL_GRANT;
       }
       return kind.startsWith(PRIVATE_KIND_PREFIX) ? PERMANENT : GENERAL;
     }

@@ -27,6 +27,7 @@ public final class FrameTypes {
   public static final int ROOT_LIST = 29;
   public static final int REVOCATION_NOTICE = 30;
   public static final int DUPLICATE_IDENTITY_NOTICE = 31;
+  public static final int CREDENTIAL_QUERY = 32;
   public static final int CONTACT_QUERY = 40;
   public static final int REACHABILITY_REQUEST = 41;
 

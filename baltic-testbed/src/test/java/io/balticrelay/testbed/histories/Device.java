@@ -6,6 +6,7 @@ import io.balticrelay.node.NodeBuilder;
 import io.balticrelay.node.NodeListener;
 import io.balticrelay.node.VirtualNode;
 import io.balticrelay.node.identity.DeviceIdentity;
+import io.balticrelay.protocol.identity.Credential;
 import io.balticrelay.protocol.identity.DeviceClass;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.membership.MembershipConfig.Reachability;
@@ -38,6 +39,7 @@ final class Device {
 
   final int index;
   final MemberId id;
+  final Credential credential;
   final Host host;
   final Path directory;
   final Application application;
@@ -76,6 +78,7 @@ final class Device {
             isContact() || world.drawChance(0.6) ? DeviceClass.LAPTOP : DeviceClass.PHONE);
     identity.saveIdentity(directory);
     id = identity.getMemberId();
+    credential = identity.getCredential();
     loop = world.engine.createLoop(toString());
     NatType natType = world.drawChance(0.15) ? NatType.SYMMETRIC : NatType.CONE;
     host =

@@ -102,7 +102,7 @@ class LostStoreKeyTest {
   }
 
   private void addReaderAndEraseCreatorStore() throws IOException {
-    world.awaitResult(creator.getNode().addChannelMember(channel, reader.id));
+    world.awaitResult(creator.getVirtualNode().addWithoutCredential(channel, reader.id));
     world.runFor(SETTLE_MILLIS);
     world.awaitResult(creator.getNode().unfollowChannel(channel));
     creator.closeProcess();

@@ -257,7 +257,8 @@ final class Operations {
     if (isMember) {
       following.wasAddedAgain = following.wasRemoved;
       following.wasAdded = true;
-      world.awaitResult(channel.administrator.getNode().addChannelMember(channel.name, device.id));
+      world.awaitResult(
+          channel.administrator.getNode().addChannelMember(channel.name, device.credential));
     } else {
       world.awaitResult(
           channel.administrator.getNode().removeChannelMember(channel.name, device.id));

@@ -1,10 +1,11 @@
 package io.balticrelay.testbed.histories;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.balticrelay.node.BalticException;
 import io.balticrelay.node.Cursor;
 import io.balticrelay.node.Subscription;
-import io.balticrelay.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Random;
@@ -27,7 +28,7 @@ class UndecryptedGrantTest {
   private Device recipient;
   private Device replacement;
 
-  /** Has never been online, so it gets no grant for its credential. */
+  /** Has never been online, so no other device has its credential. */
   private Device newcomer;
 
   private String channel;
@@ -58,7 +59,7 @@ class UndecryptedGrantTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void lastRecipientWaitsUntilItHasGrantedTheKey(boolean isRestarted) throws IOException {
-    addMember(newcomer);
+    addNewcomerWithoutCredential();
     creator.killProcess();
     if (isRestarted) {
       recipient.closeProcess();
@@ -80,7 +81,7 @@ class UndecryptedGrantTest {
 
   @Test
   void confirmsWhileCreatorIsHolder() {
-    addMember(newcomer);
+    addNewcomerWithoutCredential();
 
     startRetirement();
 
@@ -90,7 +91,7 @@ class UndecryptedGrantTest {
   @Test
   void confirmsIfEveryRemainingMemberHasGrant() throws IOException {
     addMember(world.devices.get(0)); // The creator knows the credential of each holder.
-    addMember(newcomer);
+    addNewcomerWithoutCredential();
     removeMember(newcomer);
     creator.killProcess();
 
@@ -101,7 +102,7 @@ class UndecryptedGrantTest {
 
   @Test
   void confirmsIfOtherMemberHasGrantOfLaterEpoch() throws IOException {
-    addMember(newcomer);
+    addNewcomerWithoutCredential();
     newcomer.bringOnline();
     followChannel(newcomer);
     addMember(world.devices.get(0));
@@ -120,7 +121,7 @@ class UndecryptedGrantTest {
 
   @Test
   void confirmsAfterOwnRemoval() throws IOException {
-    addMember(newcomer);
+    addNewcomerWithoutCredential();
     removeMember(recipient);
     creator.killProcess();
 
@@ -129,15 +130,16 @@ class UndecryptedGrantTest {
     assertThat(isConfirmed()).isTrue();
   }
 
+  /** A device without the log does not know of its grant, so it must not have the only one. */
   @Test
-  @ExpectedFailure("a device without the channel's log does not know that it has the only grant")
   void lastRecipientWithoutLogWaits() throws IOException {
     Device device = new Device(world, world.devices.size());
     world.devices.add(device);
     device.bringOnline();
     world.runFor(SETTLE_MILLIS);
     addMember(device);
-    addMember(newcomer);
+    assertThatThrownBy(() -> addMember(newcomer)).isInstanceOf(BalticException.class);
+    world.awaitResult(creator.getNode().addChannelMember(channel, newcomer.credential));
     removeMember(recipient);
     recipient = device;
     world.awaitResult(recipient.getNode().startRetirement());
@@ -145,7 +147,18 @@ class UndecryptedGrantTest {
     creator.killProcess();
     world.runFor(SETTLE_MILLIS);
 
-    assertThat(isConfirmed()).isFalse();
+    recipient.killProcess();
+    newcomer.bringOnline();
+    followChannel(newcomer);
+
+    try (Subscription stream = newcomer.getNode().subscribe(channel, Cursor.START)) {
+      assertThat(world.awaitResult(stream.readAvailable())).hasSize(1);
+    }
+  }
+
+  private void addNewcomerWithoutCredential() {
+    world.awaitResult(creator.getVirtualNode().addWithoutCredential(channel, newcomer.id));
+    world.runFor(SETTLE_MILLIS);
   }
 
   private boolean isConfirmed() {
