@@ -8,6 +8,7 @@ import io.balticrelay.node.BalticNode;
 import io.balticrelay.node.ChannelAccess;
 import io.balticrelay.node.ChannelNames;
 import io.balticrelay.node.ChannelProgress;
+import io.balticrelay.node.Cursor;
 import io.balticrelay.node.History;
 import io.balticrelay.node.HistoryQuery;
 import io.balticrelay.node.Message;
@@ -175,14 +176,18 @@ public final class Chat {
     return messages;
   }
 
-  /** Requests the next batch only after printing this one, which is all the backpressure needed. */
   private void printNewMessages(Subscription subscription) {
+    printMessagesAfter(subscription, subscription.getCursor());
+  }
+
+  /** Requests the next batch only after printing this one, which is all the backpressure needed. */
+  private void printMessagesAfter(Subscription subscription, Cursor cursor) {
     subscription
-        .readNext()
+        .readNext(cursor)
         .thenAcceptAsync(
             messages -> {
               messages.forEach(this::printIfNew);
-              printNewMessages(subscription);
+              printMessagesAfter(subscription, messages.get(messages.size() - 1).cursor());
             })
         .exceptionally(
             failure -> {
