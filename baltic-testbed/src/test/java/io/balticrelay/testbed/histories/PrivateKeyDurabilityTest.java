@@ -3,8 +3,6 @@ package io.balticrelay.testbed.histories;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.balticrelay.node.Appointments;
-import io.balticrelay.node.AuthorityAttestations;
 import io.balticrelay.node.BalticException;
 import io.balticrelay.node.BalticNode;
 import io.balticrelay.node.ChannelAccess;
@@ -28,54 +26,13 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.Random;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The keys of saved private posts outlive their authors and other files. Runs in virtual time. */
-class PrivateKeyDurabilityTest {
-  private static final int DEVICE_COUNT = 6;
-
-  /** So many that most pairs of devices have no link. */
-  private static final int LARGE_DEVICE_COUNT = 24;
-
-  /** Exceeds the timeouts of readers and of searches. */
-  private static final int SETTLE_MILLIS = 90_000;
-
-  /** Less than the time online that a roster check requires. */
-  private static final int SHORT_CONNECTION_MILLIS = 5_000;
-
-  private World world;
-  private Device creator;
-  private Device member;
-  private Device newcomer;
-  private String channel;
-
-  @BeforeEach
-  void createChannel(@TempDir Path directory) throws IOException {
-    world = new World(new Random(1), LARGE_DEVICE_COUNT, directory, null);
-    for (int index = 0; index < DEVICE_COUNT; index++) {
-      world.devices.add(new Device(world, index));
-    }
-    world.devices.forEach(Device::bringOnline);
-    creator = world.devices.get(2);
-    member = world.devices.get(3);
-    newcomer = world.devices.get(4);
-    channel = world.awaitResult(creator.getNode().createPrivateChannel("hr"));
-    world.runFor(SETTLE_MILLIS);
-  }
-
-  @AfterEach
-  void releaseDevices() {
-    world.devices.forEach(Device::releaseProcess);
-    world.engine.close();
-  }
-
+class PrivateKeyDurabilityTest extends PrivateChannelFixture {
   @Test
   void streamWaitsForTheKeyOfAFormerMemberThatIsOffline() throws IOException {
     member = enrollOfflineDevice();
@@ -372,132 +329,6 @@ class PrivateKeyDurabilityTest {
     world.runFor(SETTLE_MILLIS);
 
     assertThat(readTexts(member)).isEmpty();
-  }
-
-  @Test
-  void formerFollowerWithoutItsStoreAttestsTheRosterOfItsFile() throws IOException {
-    addMember(member);
-    followChannel(member);
-    followChannel(newcomer);
-    world.awaitResult(member.getNode().unfollowChannel(channel));
-    member.closeProcess();
-    member.replaceStore(false);
-    member.startProcess(true);
-    world.awaitResult(member.getNode().applyRevocation(world.authority.revokeDevice(creator.id)));
-    addMember(newcomer);
-    followChannel(member);
-    member.bringOnline();
-    saveText(member, "secret");
-
-    assertThat(readTexts(newcomer)).isEmpty();
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void returningMemberAcceptsAnAdditionThatTheRevokingNodeHad(boolean isRevokedAtAMember) {
-    Device carrier = isRevokedAtAMember ? newcomer : world.devices.get(0);
-    followChannel(carrier);
-    addNewcomerWhileMemberIsOffline();
-
-    revokeCreator(carrier);
-
-    assertReturningMemberAcceptsNewcomer();
-  }
-
-  @Test
-  void returningMemberWithASlowClockAcceptsAnAttestedAddition() {
-    addNewcomerWhileMemberIsOffline();
-    member.setClockError(-3_600_000);
-
-    revokeCreator(newcomer);
-
-    assertReturningMemberAcceptsNewcomer();
-  }
-
-  @Test
-  @ExpectedFailure(
-      "a node that does not carry the channel has no roster for the authority to attest")
-  void returningMemberAcceptsAnAdditionThatTheRevokingNodeLacked() throws IOException {
-    addNewcomerWhileMemberIsOffline();
-    Device outsider = enrollOfflineDevice();
-    outsider.bringOnline();
-
-    revokeCreator(outsider);
-
-    assertReturningMemberAcceptsNewcomer();
-  }
-
-  private void addNewcomerWhileMemberIsOffline() {
-    addMember(member);
-    followChannel(member);
-    member.setDisconnected(true);
-    addMember(newcomer);
-    followChannel(newcomer);
-    saveText(creator, "first");
-    creator.closeProcess();
-  }
-
-  private void assertReturningMemberAcceptsNewcomer() {
-    member.setDisconnected(false);
-    saveText(member, "second");
-    assertThat(readTexts(newcomer)).containsExactly("first", "second");
-    saveText(newcomer, "third");
-    assertThat(readTexts(member)).containsExactly("first", "second", "third");
-  }
-
-  /** Makes the calls of {@code baltic device revoke} on {@code device}. */
-  private void revokeCreator(Device device) {
-    BalticNode node = device.getNode();
-    for (String request : world.awaitResult(node.createAttestationRequests(creator.id))) {
-      world.awaitResult(
-          node.applyAttestation(
-              AuthorityAttestations.signAttestation(
-                  world.authority, creator.id, request, world.getTimeMillis())));
-    }
-    world.awaitResult(node.applyRevocation(world.authority.revokeDevice(creator.id)));
-    world.runFor(SETTLE_MILLIS);
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  @ExpectedFailure(
-      "a revoked or replaced administrator grants keys among devices that have missed that")
-  void formerAdministratorGrantsNoKeyInAPartition(boolean isRevoked) {
-    saveSecretAfterARemoval();
-    member.setDisconnected(true);
-    if (isRevoked) {
-      revokeCreator(member);
-    } else {
-      appointAdministrator(member);
-    }
-
-    addMember(newcomer);
-
-    assertThat(readTexts(newcomer)).isEmpty();
-  }
-
-  /**
-   * The online devices get the same input as in {@link
-   * #formerAdministratorGrantsNoKeyInAPartition}.
-   */
-  @Test
-  void administratorGrantsTheKeyInAPartition() {
-    saveSecretAfterARemoval();
-    member.setDisconnected(true);
-
-    addMember(newcomer);
-
-    assertThat(readTexts(newcomer)).containsExactly("secret");
-  }
-
-  /** Leaves {@code newcomer} as a former member whose public key the others have. */
-  private void saveSecretAfterARemoval() {
-    for (Device device : List.of(member, newcomer)) {
-      addMember(device);
-      followChannel(device);
-    }
-    world.awaitResult(creator.getNode().removeChannelMember(channel, newcomer.id));
-    saveText(creator, "secret");
   }
 
   @Test
@@ -800,13 +631,6 @@ class PrivateKeyDurabilityTest {
     }
   }
 
-  /** Returns a device that has never had a link, so that no other has its credential. */
-  private Device enrollOfflineDevice() throws IOException {
-    Device device = new Device(world, DEVICE_COUNT);
-    world.devices.add(device);
-    return device;
-  }
-
   @Test
   void holdersThatHaveLostTheirStateFilesStillServeTheKey() throws IOException {
     addMember(member);
@@ -999,49 +823,6 @@ class PrivateKeyDurabilityTest {
             refusal ->
                 assertThat(refusal.getReason()).isEqualTo(BalticException.Reason.NOT_A_MEMBER));
     assertThat(readTexts(creator)).containsExactly("first");
-  }
-
-  private void appointAdministrator(Device device) {
-    BalticNode node = device.getNode();
-    String appointment =
-        Appointments.signAppointment(
-            world.authority,
-            channel,
-            device.id,
-            world.awaitResult(node.getChannelMembers(channel)));
-    world.awaitResult(node.applyAppointment(channel, appointment));
-  }
-
-  private void addMember(Device device) {
-    world.awaitResult(creator.getNode().addChannelMember(channel, device.id));
-    world.runFor(SETTLE_MILLIS);
-  }
-
-  private void followChannel(Device device) {
-    world.awaitResult(device.getNode().followChannel(channel));
-    world.runFor(SETTLE_MILLIS);
-  }
-
-  private PostReceipt postText(Device author, String text) {
-    return author.getNode().postMessage(channel, text.getBytes(StandardCharsets.UTF_8));
-  }
-
-  private void saveText(Device author, String text) {
-    PostReceipt receipt = postText(author, text);
-    world.runFor(SETTLE_MILLIS);
-    assertThat(receipt.saved()).isCompleted();
-  }
-
-  private List<String> readTexts(Device reader) {
-    try (Subscription stream = reader.getNode().subscribe(channel, Cursor.START)) {
-      return decodeTexts(world.awaitResult(stream.readAvailable()));
-    }
-  }
-
-  private static List<String> decodeTexts(List<Message> messages) {
-    return messages.stream()
-        .map(message -> new String(message.copyPayload(), StandardCharsets.UTF_8))
-        .toList();
   }
 
   private static List<Path> listFiles(Path root) throws IOException {
