@@ -18,7 +18,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Enrolls a device whose private key never leaves it. The device creates a request, the authority
- * approves it, and the device installs the approval. Neither text is secret.
+ * approves it, and the device installs the approval.
+ *
+ * <p>The request is not secret. <b>The approval is:</b> it contains the authority's public key,
+ * with which a stranger can start handshakes and read the members' credentials. Pass it only to its
+ * device, and neither log nor publish it.
  */
 public final class Enrollment {
   private static final String REQUEST_PREFIX = "baltic-request-1.";
@@ -63,7 +67,7 @@ public final class Enrollment {
   }
 
   /**
-   * Adds the device to the authority's roster, and returns its approval.
+   * Adds the device to the authority's roster, and returns its approval, which is secret.
    *
    * @param name the display name, or null for none
    * @throws IllegalArgumentException if the request or the name is invalid
@@ -154,7 +158,8 @@ public final class Enrollment {
   }
 
   /**
-   * The public part of an identity. {@code nameCertificate} is empty for a device without a name.
+   * An identity without its private key. {@code nameCertificate} is empty for a device without a
+   * name.
    */
   record Approval(
       Credential credential,
@@ -174,6 +179,12 @@ public final class Enrollment {
       writer.writeBytes(authorityKey.toByteArray());
       writer.writeEnum(deviceClass);
       writer.writeBuffer(nameCertificate.asReadOnlyByteBuffer());
+    }
+
+    /** Omits {@code authorityKey}, which is the deployment's secret. */
+    @Override
+    public String toString() {
+      return "approval of member " + credential.getMemberId();
     }
 
     DeviceIdentity createIdentity(byte[] privateKey) {
