@@ -16,12 +16,13 @@ Fix: skip only messages that had arrived before a completed comparison of statem
 import contextlib
 import http.client
 import json
-import os
 import sys
 import threading
 import time
 
-from access_support import add_devices, describe_channel, require_promise, run_bug, set_online, wait_for_texts, wait_until_confirmed
+from access_support import (
+    add_devices, describe_channel, enroll_unused_devices, require_promise, run_bug, set_online, wait_for_texts, wait_until_confirmed,
+)
 from audit_client import (
     create_private_channel, decode_message, follow_channel, get_channel_path, get_progress, get_roster, post_text, read_texts,
     set_membership, wait_for_condition,
@@ -64,9 +65,9 @@ def run_interrupted_roster_skips_post(lab: Lab) -> str:
     wait_for_texts(reader, channel, ["before"])
     reader.set_online(False)
 
-    for _ in range(FORMER_MEMBER_COUNT):
-        path = f"{get_channel_path(channel)}/members/{os.urandom(8).hex()}"
-        administrator.call_api("PUT", path)
+    for member_id, credential in enroll_unused_devices(lab, FORMER_MEMBER_COUNT).items():
+        path = f"{get_channel_path(channel)}/members/{member_id}"
+        administrator.call_api("PUT", f"{path}?credential={credential}")
         administrator.call_api("DELETE", path)
     for author in authors:
         set_membership(administrator, channel, author, True)

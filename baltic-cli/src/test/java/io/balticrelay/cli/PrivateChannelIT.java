@@ -116,9 +116,46 @@ class PrivateChannelIT {
               fleet
                   .runCommand("channel", "add-member", channel, unknownId, "--data", "phone2")
                   .error())
-          .contains("no device with id " + unknownId);
+          .contains("no member in reach has the credential of " + unknownId, "409");
+      fleet.enrollDevice("spare");
+      JsonNode spare =
+          parseJson(fleet.runSuccessfully("device", "credential", "--data", "spare", "--json"));
+      String spareId = spare.path("id").asText();
+      String credentialOption = "--credential=" + spare.path("credential").asText();
+      assertThat(
+              fleet
+                  .runCommand(
+                      "channel",
+                      "add-member",
+                      channel,
+                      unknownId,
+                      "--data",
+                      "phone2",
+                      credentialOption)
+                  .exitCode())
+          .isEqualTo(2);
+      fleet.runSuccessfully(
+          "channel", "add-member", channel, spareId, "--data", "phone2", "--deployment=authority");
+      assertThat(
+              parseJson(
+                      fleet.runSuccessfully(
+                          "channel",
+                          "remove-member",
+                          channel,
+                          spareId,
+                          "--data",
+                          "phone2",
+                          "--json"))
+                  .path("keyDisclosed")
+                  .asBoolean())
+          .isTrue();
+      fleet.runSuccessfully(
+          "channel", "add-member", channel, spareId, "--data", "phone2", credentialOption);
+      assertThat(restarted.client().sendRequest("GET", "/v1/credential").body())
+          .contains(fleet.runSuccessfully("device", "credential", "--data", "phone2").strip());
       assertThat(fleet.runSuccessfully("channel", "list", "--data", "phone2"))
-          .contains(channel + "  administrator " + member.id(), "(Anna)", unknownId + " (has not");
+          .contains(channel + "  administrator " + member.id(), "(Anna)", spareId + " (has not")
+          .doesNotContain(unknownId);
     }
     try (Stream<Path> paths = Files.walk(directory)) {
       for (Path file : paths.filter(Files::isRegularFile).toList()) {

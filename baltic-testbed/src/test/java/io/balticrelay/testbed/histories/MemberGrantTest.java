@@ -5,8 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.balticrelay.node.BalticException;
 import io.balticrelay.node.Cursor;
+import io.balticrelay.node.MemberRemoval;
 import io.balticrelay.node.PostReceipt;
 import io.balticrelay.node.Subscription;
+import io.balticrelay.node.identity.Authority;
+import io.balticrelay.protocol.identity.Credential;
+import io.balticrelay.protocol.identity.DeviceClass;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.testbed.fleet.FileTrees;
 import java.io.IOException;
@@ -154,6 +158,62 @@ class MemberGrantTest {
             refusal ->
                 assertThat(refusal.getReason()).isEqualTo(BalticException.Reason.KEY_UNAVAILABLE));
     assertThat(getMembers()).containsExactly(creator.id);
+  }
+
+  @Test
+  void refusesACredentialOfAnotherDeployment() {
+    Credential foreign = Authority.fromSeed(-1).enrollDevice(DeviceClass.PHONE).getCredential();
+
+    assertThatThrownBy(
+            () -> world.awaitResult(creator.getNode().addChannelMember(channel, foreign)))
+        .hasMessageContaining("has not signed");
+    assertThat(getMembers()).containsExactly(creator.id);
+  }
+
+  /** The recipient cannot tell a late removal from the loss of the creator. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lateRemovalReportsTheDisclosure(boolean isRestarted) {
+    saveText(creator, "first");
+    followAndReadTexts(member);
+    creator.setDisconnected(true);
+    addMember(member);
+    creator.setDisconnected(false);
+    world.runFor(5_000);
+    creator.setDisconnected(true);
+    if (isRestarted) {
+      creator.closeProcess();
+      creator.startProcess(true);
+    }
+
+    assertThat(removeMember(member).isKeyDisclosed()).isTrue();
+    assertThat(removeMember(member).isKeyDisclosed()).as("a retry").isTrue();
+    assertThat(followAndReadTexts(member)).containsExactly("first");
+  }
+
+  @Test
+  void additionThatIsUndoneOfflineReportsNoDisclosure() {
+    saveText(creator, "first");
+    creator.setDisconnected(true);
+    world.awaitResult(creator.getNode().addChannelMember(channel, phone.credential));
+
+    assertThat(removeMember(phone).isKeyDisclosed()).isFalse();
+    creator.setDisconnected(false);
+    assertThat(followAndReadTexts(phone)).isEmpty();
+    assertThat(removeMember(phone).isKeyDisclosed()).as("a retry").isFalse();
+    addMember(phone);
+    assertThat(removeMember(phone).isKeyDisclosed()).isTrue();
+  }
+
+  @Test
+  void removalBeforeTheFirstKeyReportsNoDisclosure() {
+    addMember(member);
+
+    assertThat(removeMember(member).isKeyDisclosed()).isFalse();
+  }
+
+  private MemberRemoval removeMember(Device device) {
+    return world.awaitResult(creator.getNode().removeChannelMember(channel, device.id));
   }
 
   private Device enrollDevice() throws IOException {

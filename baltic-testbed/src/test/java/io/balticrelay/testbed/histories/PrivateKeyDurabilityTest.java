@@ -37,7 +37,7 @@ class PrivateKeyDurabilityTest extends PrivateChannelFixture {
   void streamWaitsForTheKeyOfAFormerMemberThatIsOffline() throws IOException {
     member = enrollOfflineDevice();
     saveText(creator, "first");
-    addMember(member);
+    addWithoutCredential(member);
     creator.setDisconnected(true);
     member.bringOnline();
     followChannel(member);
@@ -59,11 +59,13 @@ class PrivateKeyDurabilityTest extends PrivateChannelFixture {
 
   @Test
   void postIsSavedOnlyOnceAnotherMemberCanGetItsKey() throws IOException {
-    addMember(member);
+    member = enrollOfflineDevice();
+    addWithoutCredential(member);
     PostReceipt receipt = postText(creator, "first");
     world.runFor(SETTLE_MILLIS);
     assertThat(receipt.saved()).isNotDone();
 
+    member.bringOnline();
     world.awaitResult(member.getNode().followChannel(channel));
     world.awaitResult(receipt.saved());
     creator.killProcess();
@@ -100,11 +102,12 @@ class PrivateKeyDurabilityTest extends PrivateChannelFixture {
   }
 
   @Test
-  @ExpectedFailure("no key can be encrypted for a device whose credential no carrier has")
   void memberWithAnUnknownCredentialReadsASoleMembersPost() throws IOException {
     member = enrollOfflineDevice();
     saveText(creator, "first");
-    addMember(member);
+    assertThatThrownBy(() -> addMember(member)).isInstanceOf(BalticException.class);
+    world.awaitResult(creator.getNode().addChannelMember(channel, member.credential));
+    world.runFor(SETTLE_MILLIS);
     creator.killProcess();
     member.bringOnline();
     followChannel(member);
@@ -371,18 +374,20 @@ class PrivateKeyDurabilityTest extends PrivateChannelFixture {
   void formerFollowerWithoutALinkGrantsToEachNewMember() throws IOException {
     for (int index = DEVICE_COUNT; index < LARGE_DEVICE_COUNT; index++) {
       world.devices.add(new Device(world, index));
-      world.devices.get(index).bringOnline();
     }
+    world.devices.subList(DEVICE_COUNT, LARGE_DEVICE_COUNT - 4).forEach(Device::bringOnline);
     List<Device> newcomers = world.devices.subList(LARGE_DEVICE_COUNT - 4, LARGE_DEVICE_COUNT);
     addMember(member);
     followChannel(member);
-    newcomers.forEach(this::addMember);
+    newcomers.forEach(this::addWithoutCredential);
     saveText(creator, "first");
     member.closeProcess();
     world.awaitResult(creator.getNode().unfollowChannel(channel));
     world.runFor(SETTLE_MILLIS);
 
     for (Device device : newcomers) {
+      device.bringOnline();
+      world.runFor(SETTLE_MILLIS);
       followChannel(device);
       assertThat(readTexts(device)).as(device.toString()).containsExactly("first");
       device.closeProcess();
@@ -619,6 +624,11 @@ class PrivateKeyDurabilityTest extends PrivateChannelFixture {
     assertThat(readTexts(creator)).containsExactly("first");
   }
 
+  private void addWithoutCredential(Device device) {
+    world.awaitResult(creator.getVirtualNode().addWithoutCredential(channel, device.id));
+    world.runFor(SETTLE_MILLIS);
+  }
+
   private void appendFirstPost(Device target, Device author, Post post) {
     world.awaitResult(
         target.getVirtualNode().appendFirstPost(channel, author.getVirtualNode(), post));
@@ -660,16 +670,18 @@ class PrivateKeyDurabilityTest extends PrivateChannelFixture {
   }
 
   @Test
-  void memberThatHasUnfollowedStillGrantsItsKeys() {
+  void memberThatHasUnfollowedStillGrantsItsKeys() throws IOException {
+    newcomer = enrollOfflineDevice();
     addMember(member);
     followChannel(member);
     saveText(creator, "first");
-    addMember(newcomer);
+    addWithoutCredential(newcomer);
     creator.closeProcess();
     world.awaitResult(member.getNode().unfollowChannel(channel));
     member.closeProcess();
     member.bringOnline();
 
+    newcomer.bringOnline();
     followChannel(newcomer);
 
     assertThat(readTexts(newcomer)).containsExactly("first");

@@ -27,7 +27,7 @@ class PrivateRetirementTest {
 
   @BeforeEach
   void createChannel(@TempDir Path directory) throws IOException {
-    world = new World(new Random(1), DEVICE_COUNT, directory, null);
+    world = new World(new Random(1), DEVICE_COUNT + 1, directory, null);
     for (int index = 0; index < DEVICE_COUNT; index++) {
       world.devices.add(new Device(world, index));
     }
@@ -51,7 +51,9 @@ class PrivateRetirementTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void lastKeyHolderWaitsForMemberThatHasNotFollowed(boolean isUnfollowed) throws IOException {
-    addMember(newcomer);
+    newcomer = new Device(world, DEVICE_COUNT);
+    world.devices.add(newcomer);
+    world.awaitResult(creator.getVirtualNode().addWithoutCredential(channel, newcomer.id));
     world.runFor(SETTLE_MILLIS);
     assertThat(isConfirmed(creator)).isTrue();
     retireDevice(member);
@@ -65,6 +67,7 @@ class PrivateRetirementTest {
     world.runFor(SETTLE_MILLIS);
     assertThat(isConfirmed(creator)).isFalse();
 
+    newcomer.bringOnline();
     world.awaitResult(newcomer.getNode().followChannel(channel));
     retireDevice(creator);
 
