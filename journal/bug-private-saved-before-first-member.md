@@ -33,3 +33,5 @@ first breaks K1.
 - Never saving a sole member's post. It is lost with the device all the same, and programs that post before the first addition would
   hang, as the setup of `former_member_posts_skipped` does.
 - The key under a secret from the channel's name, or under the holders' keys: a non-member could read.
+
+[A grant for every member](grant-for-every-member.md) supersedes the costs and limits above.

@@ -13,3 +13,5 @@ because a draft would also hold back the author's own device stream.
 stop a channel. A member that follows later still needs a key holder online.
 
 **Test.** `PrivateKeyDurabilityTest#postIsSavedOnlyOnceAnotherMemberCanGetItsKey`.
+
+[A grant for every member](grant-for-every-member.md) supersedes the costs and limits above.

@@ -8,3 +8,5 @@
 - **Rejected.** Grants to the credentials of members that have not followed: only their signer can withdraw them, and it is about to be erased.
 - **Cost.** While a member has never followed, `retire` needs another member online. Otherwise that one must follow or be removed; `doctor` says so.
 - **Test.** `PrivateRetirementTest`.
+
+[A grant for every member](grant-for-every-member.md) supersedes the costs and limits above.

@@ -9,3 +9,5 @@
   Any member can sign statements that cause this wait; they give no access.
 - **Limit.** A recipient that holds no log of the channel does not know of its grant, so its `retire` does not wait.
 - **Test.** `UndecryptedGrantTest`; its expected failure is the limit.
+
+[A grant for every member](grant-for-every-member.md) supersedes the costs and limits above.

@@ -12,3 +12,5 @@
 - **Limits:** like the withdrawal itself, this binds only an unmodified, upgraded recipient. A removal that does not reach it within the 10 s is too late, since
   it cannot tell that from the signer's loss.
 - **Test:** `PrivateKeyDurabilityTest#soleMembersAdditionThatIsUndoneBeforeARosterCheckDisclosesNoPost`.
+
+[A grant for every member](grant-for-every-member.md) supersedes the costs and limits above.
