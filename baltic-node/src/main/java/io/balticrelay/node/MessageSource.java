@@ -43,7 +43,7 @@ interface MessageSource {
     /** Unknown until the log is open with an intact index, which a delivery reports. */
     OPENING,
 
-    /** A damaged message, which a peer must supply again. */
+    /** A damaged message, which a peer must supply again, or a log that has failed to open. */
     DAMAGED
   }
 }

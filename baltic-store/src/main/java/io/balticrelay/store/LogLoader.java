@@ -70,6 +70,10 @@ final class LogLoader {
     return rebuildingChannels.contains(channel);
   }
 
+  boolean hasOpeningFailed(ChannelId channel) {
+    return failedChannels.contains(channel);
+  }
+
   /** Implements {@link MessageStore#prepareLog}, on the protocol thread. */
   void prepareLog(ChannelId channel, Runnable task) {
     Queue<Runnable> earlierTasks = waitingTasks.get(channel);
@@ -148,7 +152,9 @@ final class LogLoader {
       }
       return log;
     } catch (IOException e) {
-      failedChannels.add(channel);
+      if (failedChannels.add(channel)) {
+        context.committer().scheduleTask(() -> context.listener().onDelivery(channel));
+      }
       throw context.reportFailure("open the log of channel " + channel, context.getDirectory(), e);
     } catch (CancellationException e) {
       context.committer().scheduleTask(() -> prepareLog(channel, () -> {}));
