@@ -1,6 +1,5 @@
 package io.balticrelay.testbed.histories;
 
-import io.balticrelay.node.ChannelMembers;
 import io.balticrelay.node.ChannelProgress;
 import io.balticrelay.node.HistoryQuery;
 import io.balticrelay.node.NodeStatus;
@@ -243,29 +242,6 @@ final class QuietPeriod {
     }
   }
 
-  /** A post must not be saved while other members exist, and none of them can get its key. */
-  private boolean hasKeyRecipient(Device author, ModelChannel channel) {
-    List<Device> members =
-        world.devices.stream()
-            .filter(other -> other != author && !other.isRevoked)
-            .filter(other -> other.getFollowing(channel).isMember)
-            .toList();
-    return members.isEmpty()
-        || members.stream()
-            .anyMatch(
-                member ->
-                    member.getFollowing(channel).announcedMillis != ModelPost.NEVER
-                        || (onlineDevices.contains(member)
-                            && member.getFollowing(channel).isFetched()));
-  }
-
-  /** Returns whether {@code author} lists other members, and marks each of them as unconfirmed. */
-  private boolean lacksAllPublicKeys(Device author, ModelChannel channel) {
-    ChannelMembers roster = world.awaitResult(author.getNode().getChannelMembers(channel.name));
-    int otherCount = roster.members().size() - 1;
-    return otherCount > 0 && roster.unconfirmedMembers().size() == otherCount;
-  }
-
   private void checkSaved(Device device) {
     for (int index : device.store.unsavedPosts.stream().toArray()) {
       ModelPost post = world.posts.get(index);
@@ -281,12 +257,6 @@ final class QuietPeriod {
               .filter(other -> !(other.isFollowed && other.isPaused))
               .count();
       if (!mayPost || candidateCount < Application.HOLDER_COUNT) {
-        continue;
-      }
-      if (post.channel.isPrivate()
-          && !hasKeyRecipient(device, post.channel)
-          && lacksAllPublicKeys(device, post.channel)) {
-        world.keyRecipientExcuseCount++;
         continue;
       }
       if (isAwaitingUnreachablePost(device, post.channel)) {

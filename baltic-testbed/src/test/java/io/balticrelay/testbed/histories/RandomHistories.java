@@ -59,14 +59,13 @@ final class RandomHistories {
       }
     }
     System.out.printf(
-        "%d of %d seeds pass: %d posts, %d saved, %d deliveries, %d pruned errors, %d excused as without a key recipient, %d until forget-backlog; seeds by violation: %s%n",
+        "%d of %d seeds pass: %d posts, %d saved, %d deliveries, %d pruned errors, %d excused until forget-backlog; seeds by violation: %s%n",
         results.stream().filter(result -> result.violations().isEmpty()).count(),
         seedCount,
         results.stream().mapToLong(RandomHistory.Result::postCount).sum(),
         results.stream().mapToLong(RandomHistory.Result::savedCount).sum(),
         results.stream().mapToLong(RandomHistory.Result::deliveryCount).sum(),
         results.stream().mapToLong(RandomHistory.Result::prunedErrorCount).sum(),
-        results.stream().mapToLong(RandomHistory.Result::keyRecipientExcuseCount).sum(),
         results.stream().mapToLong(RandomHistory.Result::forgottenBacklogExcuseCount).sum(),
         seedCounts);
     return seedCounts.isEmpty();

@@ -35,7 +35,6 @@ final class RandomHistory {
       long savedCount,
       long deliveryCount,
       long prunedErrorCount,
-      long keyRecipientExcuseCount,
       long forgottenBacklogExcuseCount,
       Map<String, String> violations) {}
 
@@ -77,7 +76,6 @@ final class RandomHistory {
         world.posts.stream().filter(post -> post.savedMillis != ModelPost.NEVER).count(),
         world.deliveryCount,
         world.prunedErrorCount,
-        world.keyRecipientExcuseCount,
         world.forgottenBacklogExcuseCount,
         world.violations);
   }
