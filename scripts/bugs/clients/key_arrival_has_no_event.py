@@ -42,12 +42,12 @@ def run_scenario(cluster: Cluster) -> str:
     contact, administrator, other_member, _ = cluster.start_nodes([[CHANNEL]] * 4)
     device = enroll_device(cluster)
     device.start_process(offline=True)
+    credential = json.loads(device.call_api("GET", "/v1/credential").body)["credential"]
     device.stop_process()
     channel = CHANNEL
     if not IS_CONTROL:
         channel = json.loads(administrator.call_api("PUT", "/v1/private-channels/hr").body)["channel"]
-        administrator.call_api("PUT", f"{get_channel_path(channel)}/members/{device.id}")
-        # A post is saved only once another member can get its key.
+        administrator.call_api("PUT", f"{get_channel_path(channel)}/members/{device.id}?credential={credential}")
         administrator.call_api("PUT", f"{get_channel_path(channel)}/members/{other_member.id}")
         other_member.call_api("PUT", get_channel_path(channel))
     post_lines(administrator, [f"note {index}" for index in range(MESSAGE_COUNT)], channel)

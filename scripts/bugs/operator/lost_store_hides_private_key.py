@@ -14,7 +14,8 @@ Fix: At a start, archive each channel that has a roster file, and restore its st
 import sys
 
 from audit_client import (
-    create_private_channel, follow_channel, get_channel_path, get_progress, get_roster, post_text, set_membership, wait_for_condition,
+    add_without_credential, create_private_channel,
+    follow_channel, get_channel_path, get_progress, get_roster, post_text, wait_for_condition,
 )
 from netlab import IS_CONTROL, Lab, start_connected, wait_until_connected
 from operator_support import poll_condition, require_promise, run_case, run_cli, try_read_texts
@@ -32,7 +33,7 @@ def run_scenario(lab: Lab) -> str:
     channel = create_private_channel(administrator, "leads", [])
     follow_channel(carrier, channel)
     post_text(administrator, channel, "first")
-    set_membership(administrator, channel, reader, True)
+    add_without_credential(lab, administrator, channel, reader)
     wait_for_condition(lambda: reader.id in get_roster(carrier, channel)["members"], "the addition has not spread")
     administrator.call_api("DELETE", get_channel_path(channel))
     administrator.stop_process()

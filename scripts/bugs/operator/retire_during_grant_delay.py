@@ -15,7 +15,8 @@ import sys
 import time
 
 from audit_client import (
-    create_private_channel, follow_channel, get_progress, get_roster, post_text, set_membership, wait_for_condition, wait_for_count,
+    add_without_credential, create_private_channel,
+    follow_channel, get_progress, get_roster, post_text, set_membership, wait_for_condition, wait_for_count,
 )
 from cluster import CATCH_UP_TIMEOUT_S
 from netlab import IS_CONTROL, Lab, start_connected
@@ -31,8 +32,8 @@ def run_scenario(lab: Lab) -> str:
     channel = create_private_channel(creator, "leads", [])
     follow_channel(carrier, channel)
     post_text(creator, channel, "first")
-    for member in (retiring_member, reader):
-        set_membership(creator, channel, member, True)
+    add_without_credential(lab, creator, channel, reader)
+    set_membership(creator, channel, retiring_member, True)
     wait_for_condition(lambda: reader.id in get_roster(carrier, channel)["members"], "the additions have not spread")
     time.sleep(2)
     creator.stop_process()
