@@ -8,3 +8,5 @@ replacement, and that device reads the history.
   The first test forbids the grant, and the second requires it: an added member reads the history while another member is offline.
 - **What a fix would give up:** a grant that waits for the authority needs its key at run time. One that waits for a majority of the members stops each addition while
   they are offline, and still misses a revocation at a non-member. Neither binds a modified administrator, which has the keys.
+
+Superseded by [revocation ids](revocation-ids.md), which has the present rule and its limit.

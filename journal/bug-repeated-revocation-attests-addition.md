@@ -9,3 +9,5 @@
 - **Cost:** a read-only authority attests nothing, and warns.
 - **Tests:** `AttestationReservationTest` and `RosterChangeTest#laterAuthorityAttestationDoesNotReplaceTheFirst`.
 - A writable copy that lacks the record was [a second bug](bug-unrecorded-revocation-attests-addition.md).
+
+Superseded by [revocation ids](revocation-ids.md), which has the present rule and its limit.

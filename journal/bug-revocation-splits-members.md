@@ -19,3 +19,5 @@ The split remains if the revoking node lacks the addition, has only a closed arc
 (`#returningMemberAcceptsAnAdditionThatTheRevokingNodeLacked`, expected to fail). The member then has the same statements as after a late addition.
 The script revokes at the contact, which is rarely a holder: 2 of 7 runs passed, and 3 of 3 at a holder that is no member.
 Nothing is lost: a new administrator's `add-member` gives the device every key (`RosterChangeTest#successorReadmitsADeviceWhoseAdditionItHasMissed`).
+
+Superseded by [revocation ids](revocation-ids.md), which has the present rule and its limit.

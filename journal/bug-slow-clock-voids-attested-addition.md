@@ -8,3 +8,5 @@
 - **Regression, open:** The next tester, a model, showed the same split if the authority's clock is fast, and the member returns within that lead without a link to the
   revoking node (`access/fast_authority_voids_attested_addition`). The timed attestations stay: an administrator can repair this, but not the disclosure that they prevent.
 - **Test:** `PrivateKeyDurabilityTest.returningMemberWithASlowClockAcceptsAnAttestedAddition`, and `access/slow_clock_voids_attested_addition`.
+
+Superseded by [revocation ids](revocation-ids.md), which has the present rule and its limit.

@@ -13,3 +13,5 @@
   arrives after a roster check splits the members whenever the revoking node is offline.
 - **What remains:** the leak, if the authority's clock lags the members' by more than the time between the two revocations. A member that gets the
   authority's attestation before the earlier member's accepts the addition until then, and can grant keys meanwhile.
+
+Superseded by [revocation ids](revocation-ids.md), which has the present rule and its limit.

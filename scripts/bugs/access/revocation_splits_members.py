@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A member is offline while the administrator adds another and is later revoked; the added one is a former member until an appointment.
+"""A member is offline while the administrator adds another and is later revoked; the added one reports `removed`, although nobody has removed it.
 
 Kind: wrong answer
 Trigger: plain use
@@ -8,16 +8,21 @@ Got: The returning member lists the added one as a former member and withholds t
     access=removed, and its own post gets 403. The control run keeps the first member online for the addition.
 Cause: Since e40f70d6, Attestations.findAttestedMembers follows only the chains from the own attestation. A link compares revocations
     before statements, so a returning member attests its old roster, however long before the revocation the addition had spread.
-Fix: device revoke first signs the additions that its node has (AuthorityAttestations). The script passes only if the contact is a holder.
+Fix: device revoke first signs the additions that its node has (AuthorityAttestations). If that node lacks the addition,
+    nothing distinguishes it from a late one: the device reports awaiting_administrator until an appointment.
 """
 
+import json
 import sys
 
 from access_support import (
     READ_TIMEOUT_S, add_devices, connect_nodes, describe_channel, poll_condition, require_promise, run_bug, send_post, wait_for_texts,
     wait_until_confirmed,
 )
-from audit_client import create_private_channel, follow_channel, get_roster, post_text, read_texts, run_authority_command, set_membership, wait_for_count
+from audit_client import (
+    create_private_channel, follow_channel, get_progress, get_roster, post_text, read_texts, run_authority_command, set_membership,
+    wait_for_count,
+)
 from netlab import IS_CONTROL, Lab, start_connected
 
 
@@ -33,12 +38,20 @@ def run_revocation_splits_members(lab: Lab) -> str:
     post_text(administrator, channel, "first")
     wait_for_texts(added, channel, ["first"])
     administrator.kill_process()
+    is_attested = bool(json.loads(contact.call_api("GET", f"/v1/attestation-requests/{administrator.id}").body)["requests"])
     run_authority_command(lab, contact, "device", "revoke", administrator.id)
 
     connect_nodes([node for node in lab.nodes if node is not administrator])
     wait_for_count(absent, channel, 1)
     post_text(absent, channel, "second")
     wait_for_count(added, channel, 2)
+    if not is_attested and not IS_CONTROL:
+        is_reported = poll_condition(lambda: get_progress(added, channel)["access"] == "awaiting_administrator", READ_TIMEOUT_S)
+        require_promise(is_reported, f"the unattested member has {describe_channel(added, channel)}")
+        require_promise(send_post(added, channel, "refused").status == 403, "the unattested member's post did not get 403")
+        run_authority_command(lab, absent, "channel", "set-administrator", channel, absent.id)
+        set_membership(absent, channel, added, True)
+        poll_condition(lambda: get_progress(added, channel)["access"] == "readable", READ_TIMEOUT_S)
     status = send_post(added, channel, "third").status
     is_delivered = poll_condition(lambda: read_texts(added, channel) == ["first", "second", "third"], READ_TIMEOUT_S)
     summary = (

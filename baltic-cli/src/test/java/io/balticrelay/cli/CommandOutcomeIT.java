@@ -340,6 +340,7 @@ class CommandOutcomeIT {
     Result unrecorded =
         fleet.runCommand("device", "revoke", "--deployment", "authority", phone.id());
 
+    assertThat(unrecorded.error()).contains("binds only the devices that have received it");
     assertThat(refused.exitCode()).isNotZero();
     assertThat(fleet.runSuccessfully("device", "list", "--deployment", "foreign"))
         .contains("active");

@@ -7,7 +7,6 @@ import io.balticrelay.protocol.port.Authenticator;
 import io.balticrelay.protocol.reconciliation.Statement;
 import io.balticrelay.protocol.reconciliation.StatementSet;
 import java.util.Map;
-import java.util.function.LongSupplier;
 
 /** Signs this device's {@link Attestations}. Confined to the protocol thread. */
 final class AttestationPublisher {
@@ -15,7 +14,7 @@ final class AttestationPublisher {
   private final StatementSet statements;
   private final Authenticator authenticator;
   private final MemberId self;
-  private final LongSupplier wallClock;
+  private final RevocationFile revocations;
   private final Runnable checkListener;
 
   /** Whether the first roster may still grow. A restart ends that too. */
@@ -26,13 +25,13 @@ final class AttestationPublisher {
       ChannelId channel,
       StatementSet statements,
       Authenticator authenticator,
-      LongSupplier wallClock,
+      RevocationFile revocations,
       Runnable checkListener) {
     this.channel = channel;
     this.statements = statements;
     this.authenticator = authenticator;
     this.self = authenticator.getCredential().getMemberId();
-    this.wallClock = wallClock;
+    this.revocations = revocations;
     this.checkListener = checkListener;
   }
 
@@ -51,7 +50,8 @@ final class AttestationPublisher {
           Attestations.KIND,
           roster,
           previousVersions.size(),
-          Attestations.encodeBody(previousVersions, wallClock.getAsLong()));
+          Attestations.encodeBody(
+              previousVersions, revocations.getRevocationId(roster.getAdministrator())));
     }
     Map<MemberId, Long> attestedVersions =
         attestation == null ? previousVersions : Attestations.parseBody(attestation);

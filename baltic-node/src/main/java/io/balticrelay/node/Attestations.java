@@ -2,6 +2,7 @@ package io.balticrelay.node;
 
 import com.google.protobuf.ByteString;
 import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.identity.Revocation;
 import io.balticrelay.protocol.reconciliation.Statement;
 import io.balticrelay.protocol.reconciliation.StatementSet;
 import java.nio.ByteBuffer;
@@ -27,7 +28,8 @@ import org.jspecify.annotations.Nullable;
 final class Attestations {
   /**
    * The key is the term. The body lists each member's id and the version of its addition, and ends
-   * with the wall time of signing. Earlier builds omit and ignore that time.
+   * with the id of the first revocation that the signer has received, and a zero byte. In earlier
+   * releases it ends with the list, or with the wall time of signing.
    */
   static final String KIND = StatementSet.PRIVATE_KIND_PREFIX + "attestation 1";
 
@@ -45,10 +47,11 @@ final class Attestations {
 
   private static final int ENTRY_BYTES = 2 * Long.BYTES;
 
-  /** Omits each signer that had no roster with itself as a member. */
-  private final Map<MemberId, Map<MemberId, Long>> versionsBySigner = new HashMap<>();
+  /** The zero byte distinguishes a revocation id from a timestamp by its length. */
+  private static final int REVOCATION_ID_BYTES = Long.BYTES + 1;
 
-  private final Map<MemberId, Long> timestampsBySigner = new HashMap<>();
+  /** Omits each signer that had no roster with itself as a member. */
+  private final Map<MemberId, AttestedRoster> rostersBySigner = new HashMap<>();
 
   /** Takes the {@code statements} of {@link #KIND}, and ignores the other terms and signers. */
   Attestations(List<Statement> statements, long term, Predicate<MemberId> isEligibleSigner) {
@@ -57,16 +60,25 @@ final class Attestations {
       if (signer == null || statement.key() != term || !isEligibleSigner.test(signer)) {
         continue;
       }
-      Map<MemberId, Long> versions = parseBody(statement);
-      if (versions.containsKey(signer)) {
-        versionsBySigner.put(signer, versions);
-        ByteString body = statement.body();
-        if (body.size() % ENTRY_BYTES == Long.BYTES) {
-          timestampsBySigner.put(
-              signer, body.substring(body.size() - Long.BYTES).asReadOnlyByteBuffer().getLong());
-        }
+      AttestedRoster roster = parseRoster(statement.body());
+      if (roster.versions().containsKey(signer)) {
+        rostersBySigner.put(signer, roster);
       }
     }
+  }
+
+  /** Parses a body of {@link #KIND}. Ignores a suffix of an unknown length. */
+  static AttestedRoster parseRoster(ByteString body) {
+    Map<MemberId, Long> versions = new TreeMap<>();
+    ByteBuffer buffer = body.asReadOnlyByteBuffer();
+    while (buffer.remaining() >= ENTRY_BYTES) {
+      versions.put(new MemberId(buffer.getLong()), buffer.getLong());
+    }
+    return switch (buffer.remaining()) {
+      case REVOCATION_ID_BYTES -> new AttestedRoster(versions, buffer.getLong(), null);
+      case Long.BYTES -> new AttestedRoster(versions, Revocation.LEGACY_ID, buffer.getLong());
+      default -> new AttestedRoster(versions, Revocation.LEGACY_ID, null);
+    };
   }
 
   static ByteString encodeBody(Map<MemberId, Long> versionsByMember) {
@@ -75,19 +87,15 @@ final class Attestations {
     return ByteString.copyFrom(body.array());
   }
 
-  static ByteString encodeBody(Map<MemberId, Long> versionsByMember, long timestampMillis) {
+  static ByteString encodeBody(Map<MemberId, Long> versionsByMember, long revocationId) {
     return encodeBody(versionsByMember)
         .concat(
-            ByteString.copyFrom(ByteBuffer.allocate(Long.BYTES).putLong(timestampMillis).array()));
+            ByteString.copyFrom(
+                ByteBuffer.allocate(REVOCATION_ID_BYTES).putLong(revocationId).array()));
   }
 
   static SortedMap<MemberId, Long> parseBody(Statement statement) {
-    SortedMap<MemberId, Long> versions = new TreeMap<>();
-    ByteBuffer body = statement.body().asReadOnlyByteBuffer();
-    while (body.remaining() >= ENTRY_BYTES) {
-      versions.put(new MemberId(body.getLong()), body.getLong());
-    }
-    return versions;
+    return new TreeMap<>(parseRoster(statement.body()).versions());
   }
 
   /** Returns the statement of {@code kind} that {@code signer} has made for {@code term}. */
@@ -101,25 +109,48 @@ final class Attestations {
 
   /** Returns whether an attestation omits {@code member}, and none has it at {@code minVersion}. */
   boolean isRefuted(MemberId member, long minVersion) {
-    return versionsBySigner.values().stream().anyMatch(versions -> !versions.containsKey(member))
-        && versionsBySigner.keySet().stream()
+    return rostersBySigner.values().stream()
+            .anyMatch(roster -> !roster.versions().containsKey(member))
+        && rostersBySigner.keySet().stream()
             .noneMatch(signer -> hasAttested(signer, member, minVersion));
   }
 
   /**
-   * Returns whether a signer knew of the revocation before {@code timestampMillis}, and did not
-   * have {@code member} at {@code minVersion} then.
+   * Returns whether one of {@code authorityRosters} has {@code member} at {@code minVersion}, and
+   * no attestation for another revocation omits it. That revocation may precede the addition.
    */
-  boolean isOmittedBefore(MemberId member, long minVersion, long timestampMillis) {
-    return timestampsBySigner.entrySet().stream()
-        .anyMatch(
-            signer ->
-                signer.getValue() < timestampMillis
-                    && !hasAttested(signer.getKey(), member, minVersion));
+  boolean isAttestedByAuthority(
+      MemberId member, long minVersion, List<AttestedRoster> authorityRosters) {
+    List<AttestedRoster> omittingRosters = new ArrayList<>(rostersBySigner.values());
+    omittingRosters.addAll(authorityRosters);
+    omittingRosters.removeIf(roster -> roster.hasAddition(member, minVersion));
+    return authorityRosters.stream()
+        .filter(roster -> roster.hasAddition(member, minVersion))
+        .anyMatch(roster -> omittingRosters.stream().noneMatch(other -> other.mayPrecede(roster)));
+  }
+
+  /**
+   * Returns whether {@code signer} has attested, and no chain leads from it to {@code member}. The
+   * other parameters are those of {@link #findAttestedMembers}.
+   */
+  boolean isOmittedBy(
+      MemberId signer,
+      MemberId member,
+      Set<MemberId> inheritedMembers,
+      Map<MemberId, Long> minVersions) {
+    return rostersBySigner.containsKey(signer)
+        && !hasAttested(signer, member, minVersions.getOrDefault(member, 0L))
+        && !followChains(Set.of(signer), inheritedMembers, minVersions).contains(member);
   }
 
   private boolean hasAttested(MemberId signer, MemberId member, long minVersion) {
-    return versionsBySigner.getOrDefault(signer, Map.of()).getOrDefault(member, -1L) >= minVersion;
+    AttestedRoster roster = rostersBySigner.get(signer);
+    return roster != null && roster.hasAddition(member, minVersion);
+  }
+
+  private Map<MemberId, Long> getVersions(MemberId signer) {
+    AttestedRoster roster = rostersBySigner.get(signer);
+    return roster == null ? Map.of() : roster.versions();
   }
 
   /**
@@ -136,12 +167,12 @@ final class Attestations {
       Set<MemberId> inheritedMembers,
       Map<MemberId, Long> minVersions,
       @Nullable Statement firstRoster) {
-    Set<MemberId> witnesses = new HashSet<>(versionsBySigner.keySet());
+    Set<MemberId> witnesses = new HashSet<>(rostersBySigner.keySet());
     witnesses.removeIf(
         signer ->
             signer.equals(self)
                 || !(inheritedMembers.contains(signer) || minVersions.containsKey(signer)));
-    if (versionsBySigner.containsKey(self)) {
+    if (rostersBySigner.containsKey(self)) {
       Set<MemberId> members = followChains(Set.of(self), inheritedMembers, minVersions);
       long minVersion = minVersions.getOrDefault(self, 0L);
       if (!Collections.disjoint(witnesses, members)
@@ -174,7 +205,7 @@ final class Attestations {
       Set<MemberId> inheritedMembers,
       Map<MemberId, Long> minVersions) {
     List<Set<MemberId>> candidates = new ArrayList<>();
-    for (MemberId signer : versionsBySigner.keySet()) {
+    for (MemberId signer : rostersBySigner.keySet()) {
       if (witnesses.contains(signer)
           || witnesses.stream().filter(witness -> !hasAttested(witness, signer, 0)).count()
               < MIN_REMOVAL_WITNESS_COUNT) {
@@ -195,8 +226,7 @@ final class Attestations {
     members.addAll(roots);
     Deque<MemberId> pendingSigners = new ArrayDeque<>(members);
     while (!pendingSigners.isEmpty()) {
-      versionsBySigner
-          .getOrDefault(pendingSigners.remove(), Map.of())
+      getVersions(pendingSigners.remove())
           .forEach(
               (member, version) -> {
                 Long minVersion = minVersions.get(member);

@@ -4,9 +4,13 @@ import com.google.protobuf.ByteString;
 import io.balticrelay.node.identity.Authority;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.identity.Revocation;
 import io.balticrelay.protocol.reconciliation.Statement;
 import io.balticrelay.protocol.reconciliation.StatementSet;
 import io.balticrelay.protocol.wire.TokenText;
+import io.balticrelay.protocol.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -17,11 +21,21 @@ import org.jspecify.annotations.Nullable;
  * revocation. Members that get the revocation first then accept them too.
  */
 public final class AuthorityAttestations {
-  /** The key is the revoked device's id. The body is the list of {@link Attestations#KIND}. */
-  private static final String KIND = StatementSet.PRIVATE_KIND_PREFIX + "authority attestation 1";
+  /**
+   * The key is the revocation's id. The body is the revoked device's id, and then the list of
+   * {@link Attestations#KIND}.
+   */
+  private static final String KIND = StatementSet.PRIVATE_KIND_PREFIX + "authority attestation 2";
 
-  /** Exceeds each wall time in milliseconds, and fits a statement's varint. */
-  private static final long MAX_VERSION = 1L << 48;
+  /**
+   * Signed by earlier releases. The key is the revoked device's id, the body is the list, and the
+   * version is {@link #MAX_LEGACY_VERSION} less the wall time of signing.
+   */
+  private static final String LEGACY_KIND =
+      StatementSet.PRIVATE_KIND_PREFIX + "authority attestation 1";
+
+  private static final long MAX_LEGACY_VERSION = 1L << 48;
+  private static final int MAX_LIST_BYTES = Statement.MAX_BODY_BYTES - Long.BYTES;
 
   private record Request(ChannelId channel, ByteString body) {}
 
@@ -29,7 +43,7 @@ public final class AuthorityAttestations {
   record SignedAttestation(ChannelId channel, Statement statement) {
     /** Throws {@link IllegalArgumentException} unless the authority has signed this attestation. */
     void addTo(StatementSet statements) {
-      if (!statement.kind().equals(KIND)
+      if (!(statement.kind().equals(KIND) || statement.kind().equals(LEGACY_KIND))
           || statement.signer() != null
           || statements.keepStatement(statement) == StatementSet.AddResult.FORGED) {
         throw new IllegalArgumentException(
@@ -38,37 +52,16 @@ public final class AuthorityAttestations {
     }
   }
 
-  /** The version of each attested addition, and the authority's wall time of signing. */
-  record AttestedAdditions(Map<MemberId, Long> versions, long timestampMillis) {
-    /**
-     * Returns whether the addition of {@code member} at {@code minVersion} precedes the revocation.
-     * An attestation that follows one of {@code memberAttestations} is from a repeated revocation,
-     * and proves nothing about an addition that its signer lacked.
-     */
-    boolean coversAddition(MemberId member, long minVersion, Attestations memberAttestations) {
-      Long version = versions.get(member);
-      return version != null
-          && version >= minVersion
-          && !memberAttestations.isOmittedBefore(member, minVersion, timestampMillis);
-    }
-  }
-
   private AuthorityAttestations() {}
 
   /**
    * Returns a signed attestation for {@link BalticNode#applyAttestation}, in URL-safe base64.
    *
-   * @param request from a call of {@link BalticNode#createAttestationRequests} that has preceded
-   *     the first revocation of {@code administrator}. A later one may list a void addition.
+   * @param revocation a new result of {@link Authority#signRevocation}, to be applied afterwards
+   * @param request from a call of {@link BalticNode#createAttestationRequests} before any node has
+   *     received {@code revocation}. A later one may list a void addition.
    */
-  public static String signAttestation(
-      Authority authority, MemberId administrator, String request) {
-    return signAttestation(authority, administrator, request, System.currentTimeMillis());
-  }
-
-  /** Signs with {@code wallTimeMillis}, the present time, in place of the system clock's. */
-  public static String signAttestation(
-      Authority authority, MemberId administrator, String request, long wallTimeMillis) {
+  public static String signAttestation(Authority authority, Revocation revocation, String request) {
     Request parsed =
         TokenText.parseToken(
             "attestation request",
@@ -77,19 +70,16 @@ public final class AuthorityAttestations {
             reader ->
                 new Request(
                     ChannelId.readFrom(reader),
-                    ByteString.copyFrom(reader.readBuffer(Statement.MAX_BODY_BYTES))));
-    long key = administrator.value();
-    // The earliest attestation wins, since a copy of the authority may sign one after the
-    // revocation.
-    long version = MAX_VERSION - wallTimeMillis;
-    byte[] subject = Statement.encodeSubject(parsed.channel, KIND, key, version, parsed.body);
+                    ByteString.copyFrom(reader.readBuffer(MAX_LIST_BYTES))));
+    ByteString body = encodeAdministrator(revocation.member()).concat(parsed.body);
+    byte[] subject = Statement.encodeSubject(parsed.channel, KIND, revocation.id(), 0, body);
     ByteString signature =
         ByteString.copyFrom(authority.signStatement(Statement.SIGNATURE_KIND, subject));
     return TokenText.formatToken(
         "",
         writer -> {
           parsed.channel.writeTo(writer);
-          new Statement(KIND, key, version, parsed.body, null, signature).writeTo(writer);
+          new Statement(KIND, revocation.id(), 0, body, null, signature).writeTo(writer);
         });
   }
 
@@ -110,7 +100,7 @@ public final class AuthorityAttestations {
     }
     versions.keySet().removeIf(isRevoked);
     ByteString body = Attestations.encodeBody(versions);
-    if (body.isEmpty() || body.size() > Statement.MAX_BODY_BYTES) {
+    if (body.isEmpty() || body.size() > MAX_LIST_BYTES) {
       return null;
     }
     return TokenText.formatToken(
@@ -129,14 +119,30 @@ public final class AuthorityAttestations {
         reader -> new SignedAttestation(ChannelId.readFrom(reader), Statement.readFrom(reader)));
   }
 
-  /** Returns the additions by {@code administrator} that the authority attests. */
-  static AttestedAdditions findAdditions(StatementSet statements, MemberId administrator) {
+  /** Returns the authority's attestation for each revocation of {@code administrator}. */
+  static List<AttestedRoster> findRosters(StatementSet statements, MemberId administrator) {
+    List<AttestedRoster> rosters = new ArrayList<>();
+    ByteString prefix = encodeAdministrator(administrator);
     for (Statement statement : statements.getStatements(KIND)) {
-      if (statement.signer() == null && statement.key() == administrator.value()) {
-        return new AttestedAdditions(
-            Attestations.parseBody(statement), MAX_VERSION - statement.version());
+      if (statement.signer() == null && statement.body().startsWith(prefix)) {
+        ByteString list = statement.body().substring(prefix.size());
+        rosters.add(
+            new AttestedRoster(Attestations.parseRoster(list).versions(), statement.key(), null));
       }
     }
-    return new AttestedAdditions(Map.of(), 0);
+    for (Statement statement : statements.getStatements(LEGACY_KIND)) {
+      if (statement.signer() == null && statement.key() == administrator.value()) {
+        rosters.add(
+            new AttestedRoster(
+                Attestations.parseBody(statement),
+                Revocation.LEGACY_ID,
+                MAX_LEGACY_VERSION - statement.version()));
+      }
+    }
+    return rosters;
+  }
+
+  private static ByteString encodeAdministrator(MemberId administrator) {
+    return WireWriter.encodeField(administrator::writeTo);
   }
 }

@@ -6,6 +6,11 @@ public enum ChannelAccess {
   READABLE,
   /** This member lacks a key. Streams may wait until a member that has it has been online. */
   AWAITING_KEY,
+  /**
+   * The administrator is revoked, and a member has no proof that it added this device before that.
+   * The device lacks that member's keys until a new administrator lists or adds it.
+   */
+  AWAITING_ADMINISTRATOR,
   /** The administrator has removed this device. It reads only what it could read before. */
   REMOVED,
   /** The deployment's authority has revoked this device. */

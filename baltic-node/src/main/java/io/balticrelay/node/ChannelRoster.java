@@ -60,6 +60,7 @@ final class ChannelRoster {
   private final long version;
   private final long highestSignedVersion;
   private final boolean hasUncopiedRemoval;
+  private final boolean isOwnAdditionDisputed;
   private final SortedMap<MemberId, Long> signedMemberVersions;
 
   /**
@@ -160,14 +161,14 @@ final class ChannelRoster {
         (member, entry) ->
             isRevoked.test(member) ? new Entry(term, KeyEpoch.Scope.REVOKED, false) : entry);
     signedMemberVersions = getMemberVersions();
-    if (isRevoked.test(administrator)) {
-      omitUnattestedMembers(
-          self,
-          changedMembers,
-          AuthorityAttestations.findAdditions(source, administrator),
-          attestations,
-          Attestations.findStatement(source, Attestations.FIRST_ROSTER_KIND, self, term));
-    }
+    isOwnAdditionDisputed =
+        isRevoked.test(administrator)
+            && omitUnattestedMembers(
+                self,
+                changedMembers,
+                AuthorityAttestations.findRosters(source, administrator),
+                attestations,
+                Attestations.findStatement(source, Attestations.FIRST_ROSTER_KIND, self, term));
     for (Statement publicKey : source.getStatements(PUBLIC_KEY_KIND)) {
       MemberId signer = publicKey.getSignerId();
       if (signer != null && isMember(signer) && publicKey.key() == 0) {
@@ -273,11 +274,14 @@ final class ChannelRoster {
     return hasRemoval;
   }
 
-  /** Voids the additions that the administrator may have signed after its revocation. */
-  private void omitUnattestedMembers(
+  /**
+   * Voids the additions that the administrator may have signed after its revocation. Returns
+   * whether this roster or that of another member voids the addition of {@code self}.
+   */
+  private boolean omitUnattestedMembers(
       MemberId self,
       Set<MemberId> changedMembers,
-      AuthorityAttestations.AttestedAdditions authorityAdditions,
+      List<AttestedRoster> authorityRosters,
       List<Statement> attestations,
       @Nullable Statement firstRoster) {
     Attestations memberAttestations = new Attestations(attestations, term, this::isListed);
@@ -286,7 +290,7 @@ final class ChannelRoster {
     for (MemberId member : getMembers()) {
       long minVersion = Objects.requireNonNull(entries.get(member)).readmissionVersion;
       if (changedMembers.contains(member)
-          && !authorityAdditions.coversAddition(member, minVersion, memberAttestations)) {
+          && !memberAttestations.isAttestedByAuthority(member, minVersion, authorityRosters)) {
         minVersions.put(member, minVersion);
       } else {
         inheritedMembers.add(member);
@@ -299,6 +303,21 @@ final class ChannelRoster {
         entries.put(member, new Entry(term, OMITTED_VERSION, false));
       }
     }
+    return minVersions.containsKey(self)
+        && (!isMember(self)
+            || getMembers().stream()
+                .anyMatch(
+                    member ->
+                        memberAttestations.isOmittedBy(
+                            member, self, inheritedMembers, minVersions)));
+  }
+
+  /**
+   * Returns whether the administrator is revoked, and a member has no proof that the addition of
+   * this device precedes that. Such a member grants it no key.
+   */
+  boolean isOwnAdditionDisputed() {
+    return isOwnAdditionDisputed;
   }
 
   /**

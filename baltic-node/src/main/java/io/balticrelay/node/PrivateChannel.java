@@ -95,11 +95,7 @@ final class PrivateChannel {
             this::invalidateState);
     attestations =
         new AttestationPublisher(
-            id,
-            statements,
-            engine.authenticator,
-            () -> engine.protocol.getMessaging().getLatestTimeMillis(),
-            this::completeFirstRoster);
+            id, statements, engine.authenticator, engine.revocations, this::completeFirstRoster);
     try {
       // The attestation must have the roster that a lost store had.
       copy.restoreStatements();
@@ -507,6 +503,8 @@ final class PrivateChannel {
           switch (reader.getAccess()) {
             case REVOKED -> "it is revoked";
             case REMOVED -> "the administrator has removed it";
+            case AWAITING_ADMINISTRATOR ->
+                "its addition is by a revoked administrator, and a new one must confirm it";
             case NO_ROSTER -> "no roster has arrived; check the name and the connection";
             default -> "it has not been added, or its addition has not arrived yet";
           };

@@ -286,6 +286,9 @@ final class PrivateReader {
     ChannelRoster roster = keyRingSupplier.get().getRoster();
     if (engine.revocations.isRevoked(self)) {
       return ChannelAccess.REVOKED;
+    } else if (roster.isOwnAdditionDisputed()
+        && (!roster.isMember(self) || countMissingKeys() > 0)) {
+      return ChannelAccess.AWAITING_ADMINISTRATOR;
     } else if (roster.isMember(self)) {
       return countMissingKeys() > 0 ? ChannelAccess.AWAITING_KEY : ChannelAccess.READABLE;
     } else if (roster.isListed(self)) {

@@ -1,7 +1,6 @@
 package io.balticrelay.node;
 
 import io.balticrelay.node.identity.DeviceIdentity;
-import io.balticrelay.protocol.identity.Credential;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.identity.Revocation;
 import io.balticrelay.protocol.port.RevocationStore;
@@ -16,22 +15,24 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.zip.CRC32;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The file {@code identity/revocations}: records of a fixed size, each a revocation and its CRC-32.
- * A damaged record is skipped, and peers supply it again.
+ * The file {@code identity/revocations-2}: records of a fixed size, each a revocation and its
+ * CRC-32. A damaged record is skipped, and peers supply it again. The file {@code
+ * identity/revocations} of earlier releases has records without an id, and is only read.
  */
 final class RevocationFile implements RevocationStore {
-  private static final int BODY_BYTES = Long.BYTES + Credential.SIGNATURE_BYTES;
-  private static final int RECORD_BYTES = BODY_BYTES + Integer.BYTES;
+  private static final int RECORD_BYTES = Revocation.ENCODED_BYTES + Integer.BYTES;
 
   private final Path file;
-  private final Set<MemberId> revokedMembers = ConcurrentHashMap.newKeySet();
+  private final Map<MemberId, Long> idsByMember = new ConcurrentHashMap<>();
 
   private final DiskReads diskTasks;
 
@@ -40,11 +41,26 @@ final class RevocationFile implements RevocationStore {
 
   RevocationFile(Path dataDirectory, DiskReads diskTasks) {
     this.diskTasks = diskTasks;
-    file = DeviceIdentity.getDirectory(dataDirectory).resolve("revocations");
+    file = DeviceIdentity.getDirectory(dataDirectory).resolve("revocations-2");
   }
 
   @Override
   public List<Revocation> readRevocations() {
+    List<Revocation> revocations =
+        new ArrayList<>(
+            readRecords(
+                file.resolveSibling("revocations"),
+                Revocation.LEGACY_ENCODED_BYTES,
+                Revocation::readLegacyFrom));
+    revocations.addAll(readRecords(file, Revocation.ENCODED_BYTES, Revocation::readFrom));
+    revocations.forEach(
+        revocation -> idsByMember.putIfAbsent(revocation.member(), revocation.id()));
+    return revocations;
+  }
+
+  private static List<Revocation> readRecords(
+      Path file, int bodyBytes, Function<WireReader, Revocation> decoder) {
+    int recordBytes = bodyBytes + Integer.BYTES;
     byte[] bytes;
     try {
       bytes = Files.readAllBytes(file);
@@ -54,12 +70,11 @@ final class RevocationFile implements RevocationStore {
       throw new StoreException("cannot read " + file + ": " + e, false, e);
     }
     List<Revocation> revocations = new ArrayList<>();
-    for (int offset = 0; offset + RECORD_BYTES <= bytes.length; offset += RECORD_BYTES) {
-      WireReader reader = new WireReader(ByteBuffer.wrap(bytes, offset, RECORD_BYTES));
-      Revocation revocation = Revocation.readFrom(reader);
-      if (reader.readInt() == computeChecksum(bytes, offset)) {
+    for (int offset = 0; offset + recordBytes <= bytes.length; offset += recordBytes) {
+      WireReader reader = new WireReader(ByteBuffer.wrap(bytes, offset, recordBytes));
+      Revocation revocation = decoder.apply(reader);
+      if (reader.readInt() == computeChecksum(bytes, offset, bodyBytes)) {
         revocations.add(revocation);
-        revokedMembers.add(revocation.member());
       }
     }
     return revocations;
@@ -69,9 +84,9 @@ final class RevocationFile implements RevocationStore {
   public void appendRevocations(List<Revocation> revocations) {
     ByteBuffer records = ByteBuffer.allocate(revocations.size() * RECORD_BYTES);
     for (Revocation revocation : revocations) {
-      revokedMembers.add(revocation.member());
+      idsByMember.putIfAbsent(revocation.member(), revocation.id());
       byte[] body = WireWriter.encodeValue(revocation::writeTo);
-      records.put(body).putInt(computeChecksum(body, 0));
+      records.put(body).putInt(computeChecksum(body, 0, body.length));
     }
     try {
       DurableFiles.appendRecords(file, RECORD_BYTES, records.array());
@@ -103,12 +118,17 @@ final class RevocationFile implements RevocationStore {
    * it.
    */
   boolean isRevoked(MemberId member) {
-    return revokedMembers.contains(member);
+    return idsByMember.containsKey(member);
   }
 
-  private static int computeChecksum(byte[] bytes, int offset) {
+  /** Returns the id of the first received revocation of {@code member}, which must be revoked. */
+  long getRevocationId(MemberId member) {
+    return Objects.requireNonNull(idsByMember.get(member));
+  }
+
+  private static int computeChecksum(byte[] bytes, int offset, int length) {
     CRC32 checksum = new CRC32();
-    checksum.update(bytes, offset, BODY_BYTES);
+    checksum.update(bytes, offset, length);
     return (int) checksum.getValue();
   }
 }

@@ -121,7 +121,7 @@ class ReleasedFormatTest {
                 .addChannel(FORMER_CHANNEL));
     assertThat(decodePayloads(readMessages(reader.subscribeAll(Cursor.START), 2)))
         .containsExactlyInAnyOrder("former", "unsaved");
-    assertThat(dataDirectory.resolve("identity/revocations")).isNotEmptyFile();
+    assertThat(dataDirectory.resolve("identity/revocations-2")).isNotEmptyFile();
   }
 
   @Test

@@ -35,7 +35,7 @@ class RevocationFileTest {
       BalticNode node = deployment.startNode(deployment.createBuilder("laptop").setOffline(true));
       Authority authority = Authority.fromSeed(1);
       Revocation revocation = authority.revokeDevice(new MemberId(2));
-      Path file = deployment.getDataDirectory("laptop").resolve("identity/revocations");
+      Path file = deployment.getDataDirectory("laptop").resolve("identity/revocations-2");
       // This device refuses each write with ENOSPC, and accepts an open.
       Path fullDevice = Path.of("/dev/full");
       assumeTrue(Files.isWritable(fullDevice));
@@ -58,7 +58,7 @@ class RevocationFileTest {
 
   @Test
   void syncFailsWhileARevocationIsNotWritten() throws IOException {
-    Path file = Files.createDirectories(dataDirectory.resolve("identity/revocations"));
+    Path file = Files.createDirectories(dataDirectory.resolve("identity/revocations-2"));
     RevocationFile store =
         new RevocationFile(dataDirectory, new DiskReads(Runnable::run, new StoreMonitor(null)));
     assertThatThrownBy(() -> store.appendRevocations(createRevocations(1)))
@@ -73,7 +73,7 @@ class RevocationFileTest {
 
   @Test
   void keepsTheIntactRecordsAroundADamagedAndAnIncompleteOne() throws IOException {
-    Path file = Files.createDirectory(dataDirectory.resolve("identity")).resolve("revocations");
+    Path file = Files.createDirectory(dataDirectory.resolve("identity")).resolve("revocations-2");
     RevocationFile store = new RevocationFile(dataDirectory, diskReads);
     assertThat(store.readRevocations()).isEmpty();
     store.appendRevocations(createRevocations(1, 2));

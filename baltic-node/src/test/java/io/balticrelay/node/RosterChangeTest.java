@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import io.balticrelay.node.identity.Authority;
 import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.identity.Revocation;
 import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.reconciliation.Statement;
 import java.io.IOException;
@@ -221,8 +222,9 @@ final class RosterChangeTest extends OfflineChannelFixture {
     NodeEngine intruder = isFormerMember ? startMember("intruder") : startFollower("intruder");
     copyAllStatements(creator, member);
     BalticNode node = new BalticNode(member);
-    awaitResult(node.applyAttestation(signAttestation(node, Authority.fromSeed(1))));
-    revokeCreator(member);
+    Revocation revocation = Authority.fromSeed(1).signRevocation(getId(creator));
+    awaitResult(node.applyAttestation(signAttestation(node, revocation)));
+    awaitResult(node.applyRevocation(revocation));
     if (isFormerMember) {
       setMember(getId(intruder), false);
     }
@@ -241,10 +243,9 @@ final class RosterChangeTest extends OfflineChannelFixture {
     NodeEngine member = startMember("member");
     copyAllStatements(creator, member);
     BalticNode node = new BalticNode(member);
-    awaitResult(node.applyAttestation(signAttestation(node, Authority.fromSeed(1))));
-    revokeCreator(member);
-    long revocationMillis = System.currentTimeMillis();
-    waitUntil(() -> System.currentTimeMillis() > revocationMillis);
+    Revocation revocation = Authority.fromSeed(1).signRevocation(getId(creator));
+    awaitResult(node.applyAttestation(signAttestation(node, revocation)));
+    awaitResult(node.applyRevocation(revocation));
     setMember(OTHER_ID, true);
 
     awaitResult(
@@ -260,8 +261,6 @@ final class RosterChangeTest extends OfflineChannelFixture {
     copyAllStatements(creator, member);
     revokeCreator(member);
     assertThat(getMembers(member).members()).containsExactly(getId(member));
-    long revocationMillis = System.currentTimeMillis();
-    waitUntil(() -> System.currentTimeMillis() > revocationMillis);
     setMember(OTHER_ID, true);
 
     awaitResult(
@@ -273,26 +272,69 @@ final class RosterChangeTest extends OfflineChannelFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {-3_600_000, 3_600_000})
-  void authorityAttestationCountsOnlyIfItPrecedesThatOfAMember(long offsetMillis)
+  @ValueSource(booleans = {false, true})
+  void authorityAttestationCountsOnlyIfItPrecedesThatOfAMember(boolean isSameRevocation)
       throws IOException {
+    NodeEngine member = startMember("member");
+    copyAllStatements(creator, member);
+    BalticNode node = new BalticNode(member);
+    Revocation received = Authority.fromSeed(1).signRevocation(getId(creator));
+    Revocation attested =
+        isSameRevocation ? received : Authority.fromSeed(1).signRevocation(getId(creator));
+    setMember(OTHER_ID, true);
+    // In each case, the order of the wall times implies the opposite result.
+    String attestation = signAttestation(new BalticNode(creator), attested);
+    awaitResult(node.applyRevocation(received));
+    assertThat(getMembers(member).members()).containsExactly(getId(member));
+    if (isSameRevocation) {
+      attestation = signAttestation(new BalticNode(creator), attested);
+    }
+
+    awaitResult(node.applyAttestation(attestation));
+    copyAllStatements(creator, member);
+
+    assertThat(getMembers(member).members().contains(OTHER_ID)).isEqualTo(isSameRevocation);
+  }
+
+  @Test
+  void memberNamesItsFirstRevocationAfterASecondOneAndARestart() throws IOException {
     NodeEngine member = startMember("member");
     copyAllStatements(creator, member);
     revokeCreator(member);
     setMember(OTHER_ID, true);
-    String request =
-        awaitResult(new BalticNode(creator).createAttestationRequests(getId(creator))).get(0);
-    String attestation =
-        AuthorityAttestations.signAttestation(
-            Authority.fromSeed(1),
-            getId(creator),
-            request,
-            System.currentTimeMillis() + offsetMillis);
+    Revocation second = Authority.fromSeed(1).signRevocation(getId(creator));
+    BalticNode node = new BalticNode(member);
+    awaitResult(node.applyAttestation(signAttestation(new BalticNode(creator), second)));
+    awaitResult(node.applyRevocation(second));
+    member.stopNode(true);
+    member = startEngine("member");
 
-    awaitResult(new BalticNode(member).applyAttestation(attestation));
     copyAllStatements(creator, member);
 
-    assertThat(getMembers(member).members().contains(OTHER_ID)).isEqualTo(offsetMillis < 0);
+    assertThat(getMembers(member).members()).containsExactly(getId(member));
+  }
+
+  @Test
+  void devicesThatOnlyAttestEachOtherAwaitAnAdministrator() throws IOException {
+    NodeEngine stale = startMember("stale");
+    copyAllStatements(creator, stale);
+    NodeEngine first = startMember("first");
+    NodeEngine second = startMember("second");
+    copyAllStatements(creator, first);
+    copyAllStatements(creator, second);
+    List.of(stale, first, second).forEach(this::revokeCreator);
+    copyAllStatements(second, first);
+    copyAllStatements(first, stale);
+    Post post = encryptPost(stale);
+
+    copyAllStatements(stale, first);
+
+    assertThat(isReadable(first, stale, post)).isFalse();
+    assertThat(getAccess(new BalticNode(first))).isEqualTo(ChannelAccess.AWAITING_ADMINISTRATOR);
+    appointAdministrator(first, first);
+    copyAllStatements(first, stale);
+    waitUntilReadable(stale, first, stale, post);
+    assertThat(getAccess(new BalticNode(first))).isEqualTo(ChannelAccess.READABLE);
   }
 
   @Test
@@ -307,7 +349,13 @@ final class RosterChangeTest extends OfflineChannelFixture {
 
   private String signAttestation(BalticNode node, Authority authority) {
     String request = awaitResult(node.createAttestationRequests(getId(creator))).get(0);
-    return AuthorityAttestations.signAttestation(authority, getId(creator), request);
+    return AuthorityAttestations.signAttestation(
+        authority, authority.signRevocation(getId(creator)), request);
+  }
+
+  private String signAttestation(BalticNode node, Revocation revocation) {
+    String request = awaitResult(node.createAttestationRequests(getId(creator))).get(0);
+    return AuthorityAttestations.signAttestation(Authority.fromSeed(1), revocation, request);
   }
 
   @Test

@@ -14,6 +14,7 @@ import io.balticrelay.node.identity.EnrolledDevice;
 import io.balticrelay.node.identity.Enrollment;
 import io.balticrelay.protocol.identity.DeviceClass;
 import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.identity.Revocation;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -195,7 +196,7 @@ public final class DeviceCommand {
   @Command(
       name = "revoke",
       description = {
-        "Sign a revocation, after which the member gets no link. Its earlier messages remain.",
+        "Sign a revocation. Devices that have received it give the member no link. Its earlier messages remain.",
         "With --data, a running node spreads it. Otherwise it is only printed, for POST /v1/revocations on any node."
       },
       footer = {
@@ -222,9 +223,14 @@ public final class DeviceCommand {
               + " A device that release 0.1.0 enrolled is in no roster: revoke it with --force");
     }
     ApiClient client = submission.findClient();
-    String revocation = Revocations.format(authority.signRevocation(member));
+    Revocation signedRevocation = authority.signRevocation(member);
+    String revocation = Revocations.format(signedRevocation);
     Map<String, Object> fields =
         Json.createObject("id", member, "revocation", revocation, "submitted", client != null);
+    System.err.println(
+        "a revocation binds only the devices that have received it; the others still accept member "
+            + member
+            + " and its changes to private channels");
     // The roster is marked last, so that it lists no device as revoked whose revocation is lost.
     if (client == null) {
       System.err.println(
@@ -235,7 +241,7 @@ public final class DeviceCommand {
       }
       return;
     }
-    attestAdditions(client, authority, member);
+    attestAdditions(client, authority, signedRevocation);
     client.postText("/v1/revocations", revocation);
     markRevoked(authority, member);
     submission.requireConfirmation(client, "/v1/revocations", "revocation");
@@ -243,19 +249,22 @@ public final class DeviceCommand {
   }
 
   /**
-   * Attests the additions by {@code member} that the node has. A failure prevents no revocation.
+   * Attests the additions by the revoked device that the node has. A failure prevents no
+   * revocation.
    */
-  private static void attestAdditions(ApiClient client, Authority authority, MemberId member) {
+  private static void attestAdditions(
+      ApiClient client, Authority authority, Revocation revocation) {
+    MemberId member = revocation.member();
     try {
       JsonNode requests =
           client.sendRequest("GET", "/v1/attestation-requests/" + member).path("requests");
-      if (requests.isEmpty() || !authority.reserveAttestation(member)) {
+      if (requests.isEmpty() || !authority.reserveAttestation(revocation)) {
         return;
       }
       for (JsonNode request : requests) {
         client.postText(
             "/v1/attestations",
-            AuthorityAttestations.signAttestation(authority, member, request.asText()));
+            AuthorityAttestations.signAttestation(authority, revocation, request.asText()));
       }
     } catch (IOException | RuntimeException e) {
       System.err.println(

@@ -208,6 +208,12 @@ final class StatusChecks {
                   "access",
                   name + ": a key has not arrived, so some messages cannot be read",
                   "Stay online until a member that has the key is online too.");
+          case "awaiting_administrator" ->
+              Finding.createError(
+                  "access",
+                  name
+                      + ": the administrator is revoked, and a member cannot confirm this device's addition",
+                  "Ask the operator to run 'baltic channel set-administrator', and the new administrator to add this device.");
           case "removed" ->
               Finding.createError(
                   "access",

@@ -15,6 +15,7 @@ import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Map;
+import org.bouncycastle.crypto.CryptoServicesRegistrar;
 import org.jspecify.annotations.Nullable;
 
 /** A deployment's signing key, which enrolls and revokes devices. Thread-safe. */
@@ -139,11 +140,13 @@ public final class Authority {
   }
 
   /**
-   * Records that the additions by {@code member} are about to be attested, or throws if the write
+   * Records that attestations for {@code revocation} are about to be signed, or throws if the write
    * fails. Returns false if the roster has an earlier attestation or revocation of that device.
    */
-  public boolean reserveAttestation(MemberId member) {
-    return roster == null || (!roster.isRevoked(member) && roster.markAttested(member));
+  public boolean reserveAttestation(Revocation revocation) {
+    MemberId member = revocation.member();
+    return roster == null
+        || (!roster.isRevoked(member) && roster.markAttested(member, revocation.id()));
   }
 
   /** Returns the device whose key depends only on this authority and on {@code deviceIndex}. */
@@ -167,7 +170,12 @@ public final class Authority {
 
   /** Like {@link #revokeDevice}, but leaves the roster as it is. */
   public Revocation signRevocation(MemberId member) {
-    return new Revocation(member, signer.signMessage(Statements.encodeRevocation(member)));
+    // The retry of an interrupted revocation must match the attestations that it has signed.
+    long id = roster == null ? Revocation.LEGACY_ID : roster.readAttestedRevocationId(member);
+    while (id == Revocation.LEGACY_ID) {
+      id = CryptoServicesRegistrar.getSecureRandom().nextLong();
+    }
+    return new Revocation(member, id, signer.signMessage(Statements.encodeRevocation(member, id)));
   }
 
   /** Returns the signature of {@code subject}, which is valid only for this {@code kind}. */

@@ -233,7 +233,8 @@ public final class DeviceIdentity {
   /** Returns whether this device's authority has signed {@code revocation}. */
   public boolean isAuthentic(Revocation revocation) {
     return isSignedByAuthority(
-        Statements.encodeRevocation(revocation.member()), revocation.authoritySignature());
+        Statements.encodeRevocation(revocation.member(), revocation.id()),
+        revocation.authoritySignature());
   }
 
   /** Signs {@code posts} as consecutive messages of this device, with one signature. */

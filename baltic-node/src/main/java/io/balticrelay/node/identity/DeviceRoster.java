@@ -2,6 +2,7 @@ package io.balticrelay.node.identity;
 
 import io.balticrelay.protocol.identity.DeviceClass;
 import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.identity.Revocation;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.DirectoryStream;
@@ -72,13 +73,23 @@ final class DeviceRoster {
     writeFile(id + REVOKED_SUFFIX, "");
   }
 
-  /** Writes the file {@code ID.attested}. Returns false if it exists. */
-  boolean markAttested(MemberId id) {
+  /** Writes {@code revocationId} to the file {@code ID.attested}. Returns false if that exists. */
+  boolean markAttested(MemberId id, long revocationId) {
     if (Files.exists(directory.resolve(id + ATTESTED_SUFFIX))) {
       return false;
     }
-    writeFile(id + ATTESTED_SUFFIX, "");
+    writeFile(id + ATTESTED_SUFFIX, revocationId + "\n");
     return true;
+  }
+
+  /** Returns the id in {@code ID.attested}, or {@link Revocation#LEGACY_ID} if none is readable. */
+  long readAttestedRevocationId(MemberId id) {
+    try {
+      return Long.parseLong(new SecretDirectory(directory).readLine(id + ATTESTED_SUFFIX));
+    } catch (IOException | IllegalArgumentException e) {
+      // A new id admits no device, so this failure must not prevent a revocation.
+      return Revocation.LEGACY_ID;
+    }
   }
 
   /** Returns the recorded public key of {@code id}, or null. */

@@ -1,6 +1,7 @@
 package io.balticrelay.node.identity;
 
 import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.identity.Revocation;
 import io.balticrelay.protocol.message.Hash;
 import io.balticrelay.protocol.wire.WireWriter;
 import java.nio.ByteBuffer;
@@ -17,8 +18,12 @@ final class Statements {
     return encodeStatement("credential 1", devicePublicKey);
   }
 
-  static byte[] encodeRevocation(MemberId member) {
-    return encodeStatement("revocation 1", WireWriter.encodeValue(member::writeTo));
+  static byte[] encodeRevocation(MemberId member, long id) {
+    return id == Revocation.LEGACY_ID
+        ? encodeStatement("revocation 1", WireWriter.encodeValue(member::writeTo))
+        : encodeStatement(
+            "revocation 2",
+            ByteBuffer.allocate(2 * Long.BYTES).putLong(member.value()).putLong(id).array());
   }
 
   static byte[] encodeMessage(Hash messageHash) {

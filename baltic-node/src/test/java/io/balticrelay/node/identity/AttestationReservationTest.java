@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.identity.Revocation;
 import io.balticrelay.protocol.port.StoreException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -24,9 +25,10 @@ final class AttestationReservationTest {
     MemberId revoked = new MemberId(2);
     authority.revokeDevice(revoked);
 
-    assertThat(authority.reserveAttestation(revoked)).isFalse();
-    assertThat(authority.reserveAttestation(MEMBER)).isTrue();
-    assertThat(Authority.loadKey(directory).reserveAttestation(MEMBER)).isFalse();
+    assertThat(authority.reserveAttestation(authority.signRevocation(revoked))).isFalse();
+    assertThat(authority.reserveAttestation(authority.signRevocation(MEMBER))).isTrue();
+    assertThat(Authority.loadKey(directory).reserveAttestation(authority.signRevocation(MEMBER)))
+        .isFalse();
   }
 
   @Test
@@ -34,7 +36,18 @@ final class AttestationReservationTest {
     Authority authority = Authority.createKey(directory);
     Files.createFile(directory.resolve("devices"));
 
-    assertThatThrownBy(() -> authority.reserveAttestation(MEMBER))
+    assertThatThrownBy(() -> authority.reserveAttestation(authority.signRevocation(MEMBER)))
         .isInstanceOfAny(UncheckedIOException.class, StoreException.class);
+  }
+
+  @Test
+  void revocationKeepsItsIdOnlyOnceItIsAttested() throws IOException {
+    Authority authority = Authority.createKey(directory);
+    Revocation revocation = authority.signRevocation(MEMBER);
+    assertThat(authority.signRevocation(MEMBER).id()).isNotEqualTo(revocation.id());
+
+    authority.reserveAttestation(revocation);
+
+    assertThat(Authority.loadKey(directory).signRevocation(MEMBER).id()).isEqualTo(revocation.id());
   }
 }

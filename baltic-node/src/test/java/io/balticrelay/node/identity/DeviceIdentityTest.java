@@ -37,7 +37,15 @@ class DeviceIdentityTest {
     Revocation revocation = authority.revokeDevice(new MemberId(5));
     assertThat(device.isAuthentic(revocation)).isTrue();
     assertThat(device.isAuthentic(foreign.revokeDevice(new MemberId(5)))).isFalse();
-    assertThat(device.isAuthentic(new Revocation(new MemberId(6), revocation.authoritySignature())))
+    for (long id : new long[] {Revocation.LEGACY_ID, revocation.id() + 1}) {
+      assertThat(
+              device.isAuthentic(
+                  new Revocation(revocation.member(), id, revocation.authoritySignature())))
+          .isFalse();
+    }
+    assertThat(
+            device.isAuthentic(
+                new Revocation(new MemberId(6), revocation.id(), revocation.authoritySignature())))
         .isFalse();
   }
 

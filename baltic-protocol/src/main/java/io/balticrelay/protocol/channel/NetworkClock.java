@@ -113,13 +113,6 @@ public final class NetworkClock {
             wallTimeMillis + errorMillis));
   }
 
-  /** Returns the time of the fastest clock among this device and its latest neighbors. */
-  public long getLatestTimeMillis() {
-    detectStep();
-    return scheduler.getTimeMillis()
-        + offsetsMillis.values().stream().reduce(ownOffsetMillis, Math::max);
-  }
-
   /** Returns the network's time less the own clock, or 0 within the tolerance. */
   private long computeError() {
     List<Long> errorsMillis = new ArrayList<>(List.of(0L));

@@ -1,7 +1,6 @@
 package io.balticrelay.protocol.membership;
 
 import io.balticrelay.protocol.context.StoredValue;
-import io.balticrelay.protocol.identity.Credential;
 import io.balticrelay.protocol.identity.Identifiers;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.identity.Revocation;
@@ -22,7 +21,8 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The revocations that this device knows. The set only grows, and survives the loss of the store.
+ * The first revocation of each member that this device has received. The set only grows, and
+ * survives the loss of the store.
  */
 final class RevocationSet implements ReconciledSet<Revocation> {
   private final Authenticator authenticator;
@@ -44,7 +44,7 @@ final class RevocationSet implements ReconciledSet<Revocation> {
         StoredValue.readVersioned(
             ports.store(),
             "revocations",
-            reader -> reader.readList(Integer.MAX_VALUE, Revocation::readFrom));
+            reader -> reader.readList(Integer.MAX_VALUE, Revocation::readLegacyFrom));
     if (migrated != null) {
       migrated.forEach(this::insertRevocation);
       saveRevocations();
@@ -117,7 +117,7 @@ final class RevocationSet implements ReconciledSet<Revocation> {
 
   @Override
   public int getItemBytes(Revocation item) {
-    return Long.BYTES + Credential.SIGNATURE_BYTES;
+    return Revocation.ENCODED_BYTES;
   }
 
   @Override

@@ -32,9 +32,6 @@ public interface Messaging {
   /** Returns false if {@link #followChannel} would exceed the limit on carried channels. */
   boolean canFollow(ChannelId channel);
 
-  /** Returns the wall time of the fastest clock among this device and its latest neighbors. */
-  long getLatestTimeMillis();
-
   /** Stops following. The device keeps the log, and serves it. */
   void unfollowChannel(ChannelId channel);
 

@@ -156,7 +156,7 @@ class RevocationTest {
 
     assertThat(phone.revocations.readRevocations()).hasSize(5000);
     assertThat(phone.neighbors).hasSizeGreaterThan(3);
-    assertThat(byteCount[0]).isLessThan(5000 * 72 * 11 / 10);
+    assertThat(byteCount[0]).isLessThan(5000 * 80 * 11 / 10);
   }
 
   @Test
@@ -191,7 +191,12 @@ class RevocationTest {
         WireWriter.encodeValue(
             writer -> {
               writer.writeByte(1);
-              writer.writeList(createRevocations(3), Revocation::writeTo);
+              writer.writeList(
+                  createRevocations(3),
+                  (revocation, output) -> {
+                    revocation.member().writeTo(output);
+                    output.writeBytes(revocation.authoritySignature());
+                  });
             }));
 
     contact.start();

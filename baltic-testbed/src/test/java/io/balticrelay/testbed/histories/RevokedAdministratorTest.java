@@ -1,10 +1,12 @@
 package io.balticrelay.testbed.histories;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.balticrelay.node.AuthorityAttestations;
 import io.balticrelay.node.BalticNode;
-import io.balticrelay.testing.ExpectedFailure;
+import io.balticrelay.node.ChannelAccess;
+import io.balticrelay.protocol.identity.Revocation;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -53,8 +55,6 @@ class RevokedAdministratorTest extends PrivateChannelFixture {
   }
 
   @Test
-  @ExpectedFailure(
-      "a node that does not carry the channel has no roster for the authority to attest")
   void returningMemberAcceptsAnAdditionThatTheRevokingNodeLacked() throws IOException {
     addNewcomerWhileMemberIsOffline();
     Device outsider = enrollOfflineDevice();
@@ -62,7 +62,23 @@ class RevokedAdministratorTest extends PrivateChannelFixture {
 
     revokeCreator(outsider);
 
-    assertReturningMemberAcceptsNewcomer();
+    member.setDisconnected(false);
+    saveText(member, "second");
+    assertThat(getAccess(newcomer)).isEqualTo(ChannelAccess.AWAITING_ADMINISTRATOR);
+    assertThatThrownBy(() -> world.awaitResult(postText(newcomer, "refused").stored()))
+        .hasMessageContaining("revoked administrator");
+
+    appointAdministrator(member);
+    world.awaitResult(member.getNode().addChannelMember(channel, newcomer.id));
+    world.runFor(SETTLE_MILLIS);
+    assertThat(getAccess(newcomer)).isEqualTo(ChannelAccess.READABLE);
+    assertThat(readTexts(newcomer)).containsExactly("first", "second");
+    saveText(newcomer, "third");
+    assertThat(readTexts(member)).containsExactly("first", "second", "third");
+  }
+
+  private ChannelAccess getAccess(Device device) {
+    return world.awaitResult(device.getNode().getStatus()).channels().get(channel).access();
   }
 
   private void addNewcomerWhileMemberIsOffline() {
@@ -86,21 +102,19 @@ class RevokedAdministratorTest extends PrivateChannelFixture {
   /** Makes the calls of {@code baltic device revoke} on {@code device}. */
   private void revokeCreator(Device device) {
     BalticNode node = device.getNode();
+    Revocation revocation = world.authority.revokeDevice(creator.id);
     for (String request : world.awaitResult(node.createAttestationRequests(creator.id))) {
       world.awaitResult(
           node.applyAttestation(
-              AuthorityAttestations.signAttestation(
-                  world.authority, creator.id, request, world.getTimeMillis())));
+              AuthorityAttestations.signAttestation(world.authority, revocation, request)));
     }
-    world.awaitResult(node.applyRevocation(world.authority.revokeDevice(creator.id)));
+    world.awaitResult(node.applyRevocation(revocation));
     world.runFor(SETTLE_MILLIS);
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  @ExpectedFailure(
-      "a revoked or replaced administrator grants keys among devices that have missed that")
-  void formerAdministratorGrantsNoKeyInAPartition(boolean isRevoked) {
+  void formerAdministratorGrantsKeysOnlyUntilThePartitionEnds(boolean isRevoked) {
     saveSecretAfterARemoval();
     member.setDisconnected(true);
     if (isRevoked) {
@@ -111,12 +125,17 @@ class RevokedAdministratorTest extends PrivateChannelFixture {
 
     addMember(newcomer);
 
-    assertThat(readTexts(newcomer)).isEmpty();
+    assertThat(readTexts(newcomer)).containsExactly("secret");
+    member.setDisconnected(false);
+    saveText(member, "later");
+    assertThat(getAccess(newcomer))
+        .isEqualTo(isRevoked ? ChannelAccess.AWAITING_ADMINISTRATOR : ChannelAccess.REMOVED);
+    assertThat(readTexts(newcomer)).containsExactly("secret");
   }
 
   /**
    * The online devices get the same input as in {@link
-   * #formerAdministratorGrantsNoKeyInAPartition}.
+   * #formerAdministratorGrantsKeysOnlyUntilThePartitionEnds}.
    */
   @Test
   void administratorGrantsTheKeyInAPartition() {
