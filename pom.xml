@@ -265,6 +265,22 @@
   </build>
 
   <profiles>
+    <!-- Leaves out the slow test classes. See docs/testing.md. -->
+    <profile>
+      <id>fast</id>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-surefire-plugin</artifactId>
+            <configuration>
+              <forkCount>4</forkCount>
+              <argLine>-XX:TieredStopAtLevel=1 -XX:+UseSerialGC</argLine>
+              <excludesFile>${project.basedir}/../src/test/slow-tests.txt</excludesFile>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
     <!-- Formatter check, Error Prone and NullAway. -Dquick leaves them out. -->
     <profile>
       <id>analysis</id>

@@ -339,6 +339,9 @@ final class SimulatedLog extends ReadableLog {
 
     @Override
     public void commit() {
+      if (!messages.isEmpty()) {
+        syncedAppendCount++;
+      }
       for (StoredMessage message : messages) {
         if (!hasDamagedCopy(message) && !isOnOtherBranch(message.post)) {
           listener.onDelivered(archive.getChannel(), message);
