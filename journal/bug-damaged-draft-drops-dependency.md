@@ -10,3 +10,5 @@
 - **Limits of that attempt:** It restored no dependency on a closed channel, on an unsaved post, or on a message whose channel has signed a post that is later than the draft.
   A rewrite of the outbox and a second restart before the draft is signed also hide the damage.
 - **Tests:** `CrossChannelEvidenceTest#successorOfADamagedDraftFollowsTheOtherChannel` is an expected failure; `#draftOfADamagedOutboxOmitsALaterPostWithAnEarlierTimestamp` checks for a cycle.
+
+Superseded by [whole-frontier drafts](whole-frontier-drafts.md).

@@ -10,3 +10,5 @@
 - **Limit.** The two files are not synced atomically. A power loss between the syncs, or a refused write of `state`, followed by such a read error,
   can still omit the dependency. This was not reproduced.
 - **Tests.** `LostPostTest.postDuringALongReadErrorFollowsASavedPost`, and `storage/long_read_error_breaks_post_order`.
+
+Superseded by [whole-frontier drafts](whole-frontier-drafts.md).

@@ -18,3 +18,5 @@ Without the condition on the outbox, a device that had never posted waited for r
 
 **Left open.** The loss of both `state` and `outbox` is not detected. A log that also fails to open at that post is omitted, as in that history. Waiting for it would let one bad file stop all posts.
 [A later fix](bug-lost-state-unopened-log-post-order.md) covers a short read error.
+
+Superseded by [whole-frontier drafts](whole-frontier-drafts.md).

@@ -16,3 +16,5 @@
 
 Two testers of this fix, both models, showed remaining cases, which are expected failures: a restart before the draft is signed
 (`storage/lost_state_restart_post_order`), and a timeout that, once started, also runs while the device is offline (`storage/opening_timeout_expires_offline`). No fix was tried.
+
+Superseded by [whole-frontier drafts](whole-frontier-drafts.md).

@@ -8,3 +8,5 @@
 - **Fix:** `mayBeInFeed` is deleted: whoever drops a repeat passes its dependencies on (bug-repeat-drops-dependencies.md).
 - **Cost:** None.
 - **Test:** `RecoveredOrderTest#offlinePostNamesOtherChannelOnce`, and `scripts/bugs/clients/offline_outbox_fills_with_headers.py`.
+
+Superseded by [whole-frontier drafts](whole-frontier-drafts.md).

@@ -9,3 +9,5 @@
   open.
 - **Cost:** One state value.
 - **Test:** `RecoveredOrderTest#neverReleasesPostThatWasSavedAfterARestart`, and `scripts/bugs/order/restart_forgets_saved_length.py`.
+
+Changed by [saved lengths without pairs of channels](saved-length-backoff.md).

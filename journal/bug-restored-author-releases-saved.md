@@ -9,3 +9,5 @@
 - **Cost:** Up to one statement each second for each naming channel.
   In virtual time, 60 pairs of posts that are 2 s apart now sign 60 versions instead of 1; pairs 500 ms apart sign 1.
 - **Test:** `RecoveredOrderTest#neverReleasesSavedPostOfBusyAuthor`, and `scripts/bugs/order/restored_author_releases_saved.py`.
+
+Changed by [saved lengths without pairs of channels](saved-length-backoff.md).

@@ -8,3 +8,5 @@
 - **Cost and limit.** Posts in other channels stay `stored` for up to 10 s, once. After a longer error they follow only the recorded frontier,
   which [now has every saved post](bug-long-read-error-breaks-post-order.md).
 - **Test.** `LostPostTest`.
+
+Superseded by [whole-frontier drafts](whole-frontier-drafts.md).

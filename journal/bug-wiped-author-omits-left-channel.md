@@ -9,3 +9,5 @@
 - **Cost:** One dependency for each such channel, as before the loss. If no holder returns, the author must follow that channel and run `forget-backlog`, which releases it.
 - **Limits:** Of a forked feed it follows one branch. It ignores inherited dependencies, and those on a closed channel that were unsaved when they were named.
 - **Tests:** `RecoveredOrderTest#postDependsOnLastSavedMessageOfAClosedChannel`, `#forgetBacklogReleasesDependencyOnAFormerlyClosedChannel`.
+
+Superseded by [whole-frontier drafts](whole-frontier-drafts.md).

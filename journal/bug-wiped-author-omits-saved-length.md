@@ -8,3 +8,5 @@
 - **Cost:** A new state value, `recovered-dependencies`. Readers of both channels hold the post until a holder returns.
 - **Limits:** It keeps the 16 highest unsaved dependencies of a channel. A saved message that no recovered header names has no known tag, and can still be overtaken.
 - **Tests:** `RecoveredOrderTest#postDependsOnMissingMessageThatASavedLengthCovers`; `#postOmitsLostMessageThatARecoveredHeaderNames` is its control.
+
+Superseded by [whole-frontier drafts](whole-frontier-drafts.md).

@@ -66,10 +66,6 @@ final class HolderTable {
     runs = new RunList(found);
   }
 
-  boolean isEmpty() {
-    return recentRows.isEmpty() && runs.runs().isEmpty();
-  }
-
   void addHolders(ChannelId channel, long postId, List<MemberId> holders) {
     long[] row = Arrays.copyOf(new long[] {channel.value(), postId}, FIRST_HOLDER + holders.size());
     for (int index = 0; index < holders.size(); index++) {

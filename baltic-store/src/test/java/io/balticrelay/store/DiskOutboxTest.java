@@ -81,6 +81,19 @@ class DiskOutboxTest {
   }
 
   @Test
+  void keepsStateCopiesThroughRestartAndRewrite() throws IOException {
+    getOutbox().getStateCopies().writeValue("kept", new byte[] {1});
+    getOutbox().getStateCopies().writeValue("removed", new byte[] {2});
+    getOutbox().getStateCopies().removeValue("removed");
+    store.restartStore();
+    ((DiskOutbox) getOutbox()).compactFile();
+    store.restartStore();
+
+    assertThat(getOutbox().getStateCopies().listKeys("")).containsExactly("kept");
+    assertThat(getOutbox().getStateCopies().readValue("kept")).containsExactly(1);
+  }
+
+  @Test
   void losesOnlyDamagedPost() throws IOException {
     List<Post> posts = addPosts();
     int size = (int) Files.size(file);

@@ -5,6 +5,9 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.wire.schema.ReplicationSchema;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -22,9 +25,6 @@ public final class HeaderExtension {
   /** Returns the extension of a header that names {@code unsaved} among {@code dependencyCount}. */
   public static ByteString encodeSaveState(
       List<Dependency> unsaved, int dependencyCount, Map<ChannelId, Long> savedLengths) {
-    if (unsaved.isEmpty() && savedLengths.isEmpty()) {
-      return ByteString.EMPTY;
-    }
     ReplicationSchema.HeaderExtension.Builder fields =
         ReplicationSchema.HeaderExtension.newBuilder().setHasUnsavedDependency(!unsaved.isEmpty());
     if (!savedLengths.isEmpty()) {
@@ -39,6 +39,55 @@ public final class HeaderExtension {
       }
     }
     return fields.build().toByteString();
+  }
+
+  /** Returns {@code header} with the fields of {@link #encodeSaveState} replaced. */
+  public static MessageHeader setSaveState(MessageHeader header, ByteString saveState) {
+    ByteString otherFields =
+        parseFields(header).toBuilder()
+            .clearHasUnsavedDependency()
+            .clearUnsavedTags()
+            .clearDraftTags()
+            .clearDraftTimestamps()
+            .clearSavedLengths()
+            .build()
+            .toByteString();
+    return replaceExtension(header, otherFields.concat(saveState));
+  }
+
+  /**
+   * Returns a draft's {@code header} with a reference to a shared frontier, or none if {@code id}
+   * is 0.
+   *
+   * @param omittedChannels the channels of that frontier on which the draft does not depend
+   */
+  public static MessageHeader setSharedFrontier(
+      MessageHeader header, long id, Collection<ChannelId> omittedChannels) {
+    ReplicationSchema.HeaderExtension.Builder fields =
+        parseFields(header).toBuilder().setSharedFrontierId(id).clearOmittedChannels();
+    omittedChannels.forEach(channel -> fields.addOmittedChannels(channel.value()));
+    return replaceExtension(header, fields.build().toByteString());
+  }
+
+  /** Returns the id of the shared frontier to which a draft's {@code header} refers, or 0. */
+  public static long getSharedFrontierId(@Nullable MessageHeader header) {
+    return header == null ? 0 : parseFields(header).getSharedFrontierId();
+  }
+
+  /** Returns the {@code omittedChannels} of {@link #setSharedFrontier}. */
+  public static Set<ChannelId> getOmittedChannels(MessageHeader header) {
+    Set<ChannelId> channels = new HashSet<>();
+    parseFields(header).getOmittedChannelsList().forEach(id -> channels.add(new ChannelId(id)));
+    return channels;
+  }
+
+  private static MessageHeader replaceExtension(MessageHeader header, ByteString extension) {
+    return new MessageHeader(
+        header.timestampMillis(),
+        header.clock(),
+        header.dependencies(),
+        header.keyEpoch(),
+        extension);
   }
 
   /** Returns {@code extension} for a post that may also be an earlier message of its feed. */
@@ -152,14 +201,21 @@ public final class HeaderExtension {
 
   /** Returns the inherited dependencies that were saved when the message was signed. */
   public static List<Dependency> getSavedInheritedDependencies(@Nullable MessageHeader header) {
-    long mask =
-        header == null || header.extension().isEmpty()
-            ? 0
-            : parseFields(header).getSavedInheritedMask();
-    List<Dependency> inherited = mask == 0 ? List.of() : getInheritedDependencies(header);
+    if (header == null || header.extension().isEmpty()) {
+      return List.of();
+    }
+    ReplicationSchema.HeaderExtension fields = parseFields(header);
+    long[] masks = new long[1 + fields.getFurtherSavedMasksCount()];
+    masks[0] = fields.getSavedInheritedMask();
+    for (int index = 1; index < masks.length; index++) {
+      masks[index] = fields.getFurtherSavedMasks(index - 1);
+    }
+    BitSet savedIndexes = BitSet.valueOf(masks);
+    List<Dependency> inherited =
+        savedIndexes.isEmpty() ? List.of() : getInheritedDependencies(header);
     List<Dependency> saved = new ArrayList<>();
-    for (int index = 0; index < Math.min(Long.SIZE, inherited.size()); index++) {
-      if ((mask >>> index & 1) != 0) {
+    for (int index = 0; index < inherited.size(); index++) {
+      if (savedIndexes.get(index)) {
         saved.add(inherited.get(index));
       }
     }
@@ -182,7 +238,7 @@ public final class HeaderExtension {
       List<Dependency> dependencies,
       List<Dependency> inherited,
       boolean isComplete) {
-    List<Dependency> saved = getSavedInheritedDependencies(header);
+    Set<Dependency> saved = new HashSet<>(getSavedInheritedDependencies(header));
     return setFrontier(header, dependencies, inherited, saved::contains, isComplete);
   }
 
@@ -193,10 +249,11 @@ public final class HeaderExtension {
       List<Dependency> inherited,
       Predicate<Dependency> isSaved,
       boolean isComplete) {
-    long savedMask = 0;
-    for (int index = 0; index < Math.min(Long.SIZE, inherited.size()); index++) {
-      savedMask |= isSaved.test(inherited.get(index)) ? 1L << index : 0;
+    BitSet savedIndexes = new BitSet();
+    for (int index = 0; index < inherited.size(); index++) {
+      savedIndexes.set(index, isSaved.test(inherited.get(index)));
     }
+    long[] masks = savedIndexes.toLongArray();
     ReplicationSchema.HeaderExtension.Builder fields =
         parseFields(header).toBuilder()
             .clearTimedTags()
@@ -204,8 +261,12 @@ public final class HeaderExtension {
             .clearInheritedChannels()
             .clearInheritedSequences()
             .clearInheritedTags()
-            .setSavedInheritedMask(savedMask)
+            .clearFurtherSavedMasks()
+            .setSavedInheritedMask(masks.length == 0 ? 0 : masks[0])
             .setIsFrontierComplete(isComplete);
+    for (int index = 1; index < masks.length; index++) {
+      fields.addFurtherSavedMasks(masks[index]);
+    }
     List<Dependency> timed = new ArrayList<>(dependencies);
     timed.removeIf(dependency -> dependency.timestampMillis() == 0);
     timed.subList(0, Math.max(0, timed.size() - MAX_TIMED_COUNT)).clear();
@@ -237,11 +298,13 @@ public final class HeaderExtension {
       List<Dependency> dependencies,
       MessageHeader header,
       ReplicationSchema.HeaderExtension fields) {
+    Map<Integer, Integer> draftIndexes = indexTags(fields.getDraftTagsList());
+    Map<Integer, Integer> ageIndexes = indexTags(fields.getTimedTagsList());
     List<Dependency> timed = new ArrayList<>(dependencies);
     timed.replaceAll(
         dependency -> {
-          int draftIndex = fields.getDraftTagsList().indexOf(dependency.tag());
-          int ageIndex = fields.getTimedTagsList().indexOf(dependency.tag());
+          int draftIndex = draftIndexes.getOrDefault(dependency.tag(), -1);
+          int ageIndex = ageIndexes.getOrDefault(dependency.tag(), -1);
           return new Dependency(
               dependency.channel(),
               dependency.sequence(),
@@ -254,6 +317,15 @@ public final class HeaderExtension {
                   : clampValue(header.timestampMillis() - fields.getAges(ageIndex)));
         });
     return timed;
+  }
+
+  /** Returns the first index of each of {@code tags}. */
+  private static Map<Integer, Integer> indexTags(List<Integer> tags) {
+    Map<Integer, Integer> indexes = new HashMap<>();
+    for (int index = 0; index < tags.size(); index++) {
+      indexes.putIfAbsent(tags.get(index), index);
+    }
+    return indexes;
   }
 
   private static long clampValue(long value) {

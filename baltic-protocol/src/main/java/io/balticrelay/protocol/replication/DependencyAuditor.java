@@ -20,9 +20,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 
@@ -57,16 +55,12 @@ final class DependencyAuditor {
   /** The sequence numbers of the messages that have replaced drafts, by the draft's tag. */
   private final Map<Integer, Long> replacingSequences = new LinkedHashMap<>();
 
-  /** For each channel with unsaved posts, the channels whose messages have named one of them. */
-  private final Map<ChannelId, Set<ChannelId>> namingChannels = new TreeMap<>();
-
-  private final StoredValue storedNamingChannels;
-
   /** The saved lengths that peers have revealed, until their channel takes them as evidence. */
   private final Map<ChannelId, Long> revealedLengths = new TreeMap<>();
 
   private final StoredValue storedRevealedLengths;
   private final RecoveredHeads recoveredHeads;
+  private final LengthPublisher lengthPublisher;
 
   private final Map<ChannelId, FeedWriter> writers;
 
@@ -96,34 +90,31 @@ final class DependencyAuditor {
 
   /** Takes a view of the open channels' {@code writers}. */
   DependencyAuditor(
-      NodeContext context, Map<ChannelId, FeedWriter> writers, RecoveredHeads recoveredHeads) {
+      NodeContext context,
+      Map<ChannelId, FeedWriter> writers,
+      RecoveredHeads recoveredHeads,
+      LengthPublisher lengthPublisher) {
+    this.lengthPublisher = lengthPublisher;
     this.recoveredHeads = recoveredHeads;
     this.writers = writers;
     this.context = context;
     this.self = context.getSelf();
     this.storedValue = new StoredValue(context, "unresolved-dependencies", this::writeTo);
     storedValue.readEntries(this::readChannel);
-    this.storedNamingChannels =
-        new StoredValue(context, "naming-channels", this::writeNamingChannels);
-    storedNamingChannels.readEntries(
-        reader ->
-            namingChannels.put(
-                ChannelId.readFrom(reader),
-                new TreeSet<>(reader.readList(Integer.MAX_VALUE, ChannelId::readFrom))));
     this.storedRevealedLengths =
         new StoredValue(context, "revealed-lengths", this::writeRevealedLengths);
     storedRevealedLengths.readEntries(
         reader -> revealedLengths.put(ChannelId.readFrom(reader), reader.readVarint()));
   }
 
-  /** Takes the drafts of {@code channel} that were in the outbox when it was opened. */
-  void addDependencies(ChannelId channel, Collection<Post> posts) {
-    addDependencies(channel, posts, this::getProcessBound);
+  /** Takes a {@code draft} of {@code channel} that was in the outbox when it was opened. */
+  void addReloadedDraft(ChannelId channel, Post draft) {
+    addDraft(channel, draft, this::getProcessBound);
   }
 
   /** Takes a new {@code draft} of {@code channel}, which follows every signed message. */
   void addNewDraft(ChannelId channel, Post draft) {
-    addDependencies(channel, List.of(draft), this::getNextBound);
+    addDraft(channel, draft, this::getNextBound);
   }
 
   private SequenceBound getProcessBound(ChannelId alias) {
@@ -134,18 +125,15 @@ final class DependencyAuditor {
     return nextBounds.computeIfAbsent(alias, unused -> new SequenceBound());
   }
 
-  private void addDependencies(
-      ChannelId channel, Collection<Post> posts, Function<ChannelId, SequenceBound> getBound) {
-    for (Post post : posts) {
-      for (Dependency dependency : HeaderExtension.getUnsavedDependencies(post.header())) {
-        if (!dependency.channel().equals(channel)) {
-          addDependency(dependency, getBound.apply(dependency.channel()));
-          addNamingChannel(dependency, channel);
-        }
+  private void addDraft(
+      ChannelId channel, Post draft, Function<ChannelId, SequenceBound> getBound) {
+    List<Dependency> unsaved = HeaderExtension.getUnsavedDependencies(draft.header());
+    for (Dependency dependency : unsaved) {
+      if (!dependency.channel().equals(channel)) {
+        addDependency(dependency, getBound.apply(dependency.channel()));
       }
     }
-    // The post's sync covers a new naming channel.
-    storedNamingChannels.flush();
+    lengthPublisher.addDependencies(channel, unsaved);
   }
 
   /** Takes dependencies on {@link EvidencedHeads}, which are released if the evidence is erased. */
@@ -159,15 +147,16 @@ final class DependencyAuditor {
     Map<ChannelId, Channel> channelsByAlias = new HashMap<>();
     writers.forEach((id, writer) -> channelsByAlias.put(getAlias(id), writer.getChannel()));
     for (Post post : posts) {
-      List<Dependency> unsaved = HeaderExtension.getUnsavedDependencies(post.header());
-      for (Dependency dependency : DraftHeaders.getDependencies(post.header())) {
+      lengthPublisher.addDependencies(
+          channel, HeaderExtension.getUnsavedDependencies(post.header()));
+      for (FrontierEntry entry : DraftHeaders.getEntries(post.header())) {
+        Dependency dependency = entry.dependency();
         if (dependency.channel().equals(channel)) {
           continue;
-        } else if (!unsaved.contains(dependency)) {
+        } else if (!entry.isUnsaved()) {
           addRevealedLength(dependency.channel(), dependency.sequence());
           continue;
         }
-        addNamingChannel(dependency, channel);
         Channel named = channelsByAlias.get(dependency.channel());
         if (named == null || !isStoredOrPruned(named, dependency)) {
           addDependency(dependency);
@@ -175,14 +164,6 @@ final class DependencyAuditor {
         }
       }
       HeaderExtension.getSavedLengths(post.header()).forEach(this::addRevealedLength);
-    }
-  }
-
-  private void addNamingChannel(Dependency dependency, ChannelId channel) {
-    if (namingChannels
-        .computeIfAbsent(dependency.channel(), unused -> new TreeSet<>())
-        .add(channel)) {
-      storedNamingChannels.markDirty();
     }
   }
 
@@ -200,17 +181,6 @@ final class DependencyAuditor {
     }
     storedRevealedLengths.markDirty();
     return length;
-  }
-
-  /** Takes a writer whose watermark has risen. */
-  void onSaved(FeedWriter writer) {
-    ChannelId alias = getAlias(writer.getChannel().getId());
-    for (ChannelId channel : namingChannels.getOrDefault(alias, Set.of())) {
-      FeedWriter naming = writers.get(channel);
-      if (naming != null) {
-        naming.getSavedLengths().addLength(alias, writer.getSavedLength());
-      }
-    }
   }
 
   private void addDependency(Dependency dependency) {
@@ -305,7 +275,6 @@ final class DependencyAuditor {
   void auditChannel(FeedWriter writer) {
     releaseReplacedDrafts(writer);
     Channel channel = writer.getChannel();
-    publishFinalLength(writer);
     Map<Integer, Entry> dependencies = unresolved.get(getAlias(channel.getId()));
     if (dependencies == null || !writer.isFeedComplete()) {
       return;
@@ -352,27 +321,8 @@ final class DependencyAuditor {
     return groups;
   }
 
-  /** Forgets a naming channel only once it has the length, also after a restart or an unfollow. */
-  private void publishFinalLength(FeedWriter writer) {
-    ChannelId alias = getAlias(writer.getChannel().getId());
-    Set<ChannelId> channels = namingChannels.get(alias);
-    if (channels == null || writer.hasPendingPosts() || !writer.isFeedComplete()) {
-      return;
-    }
-    onSaved(writer);
-    channels.removeIf(
-        channel -> {
-          FeedWriter naming = writers.get(channel);
-          return naming != null && !naming.getSavedLengths().getUnpublished().containsKey(alias);
-        });
-    namingChannels.remove(alias, Set.of());
-    storedNamingChannels.markDirty();
-  }
-
   private boolean lacksSavedPosts(Channel channel) {
-    ChannelId alias = getAlias(channel.getId());
-    return writers.values().stream()
-        .anyMatch(writer -> writer.getSavedLengths().getLength(alias) > channel.getFeedEnd(self));
+    return lengthPublisher.getMaxLength(getAlias(channel.getId())) > channel.getFeedEnd(self);
   }
 
   private boolean isStoredOrPruned(Channel channel, Dependency dependency) {
@@ -390,16 +340,7 @@ final class DependencyAuditor {
     hasUnwrittenEntry = false;
     limitDependencies();
     storedValue.flush();
-    storedNamingChannels.flush();
     storedRevealedLengths.flush();
-  }
-
-  private void writeNamingChannels(WireWriter writer) {
-    namingChannels.forEach(
-        (alias, channels) -> {
-          alias.writeTo(writer);
-          writer.writeList(channels, ChannelId::writeTo);
-        });
   }
 
   private void writeRevealedLengths(WireWriter writer) {

@@ -3,7 +3,6 @@ package io.balticrelay.protocol.replication;
 import io.balticrelay.protocol.channel.Channel;
 import io.balticrelay.protocol.channel.NodeContext;
 import io.balticrelay.protocol.context.StoredValue;
-import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.message.Post;
 import java.util.Collection;
 
@@ -43,7 +42,7 @@ final class PrivateDraftBarrier {
   }
 
   /** Returns whether any post may have to wait. A channel with a failed log delays no other. */
-  boolean isActive() {
+  private boolean isActive() {
     return !drafts.isEmpty()
         && stallSeconds < TIMEOUT_SECONDS
         && context.getPrivacyPolicy().isPrivate(channel.getId())
@@ -51,17 +50,9 @@ final class PrivateDraftBarrier {
         && !channel.isOwnFeedIncomplete();
   }
 
-  /**
-   * Returns whether {@code post} depends on a draft that has no key, or whose key has not spread.
-   */
-  boolean blocksPost(Post post) {
-    ChannelId alias = context.getPrivacyPolicy().getAlias(channel.getId());
-    return DraftHeaders.getDependencies(post.header()).stream()
-        .anyMatch(named -> named.channel().equals(alias) && isAwaitingKey(named.tag()));
-  }
-
-  private boolean isAwaitingKey(int tag) {
-    if (!draftIndex.containsTag(tag)) {
+  /** Returns whether the draft with {@code tag} blocks its successors in other channels. */
+  boolean blocksSuccessors(int tag) {
+    if (!draftIndex.containsTag(tag) || !isActive()) {
       return false;
     }
     for (Post draft : drafts) {

@@ -9,12 +9,11 @@ import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,11 +22,11 @@ import org.jspecify.annotations.Nullable;
  * named before their save. Channels are identified as in headers.
  */
 final class RecoveredDependencies {
-  /** Beyond this many saved, or unsaved, dependencies on one channel, the lowest is dropped. */
-  private static final int MAX_ENTRY_COUNT = 16;
+  /** The limit on unsaved dependencies in all channels, which one stored value can hold. */
+  private static final int MAX_ENTRY_COUNT = 32_768;
 
   private final NodeContext context;
-  private final Map<ChannelId, FeedWriter> writers;
+  private final LengthPublisher lengthPublisher;
   private final Function<ChannelId, @Nullable FeedWriter> findWriter;
   private final StoredValue storedValue;
   private final Map<ChannelId, List<Entry>> entriesByAlias = new TreeMap<>();
@@ -39,13 +38,13 @@ final class RecoveredDependencies {
     }
   }
 
-  /** Takes a view of the open channels' {@code writers}, and their lookup by alias. */
+  /** Takes {@code findWriter}, the lookup of an open channel's writer by its alias. */
   RecoveredDependencies(
       NodeContext context,
-      Map<ChannelId, FeedWriter> writers,
+      LengthPublisher lengthPublisher,
       Function<ChannelId, @Nullable FeedWriter> findWriter) {
     this.context = context;
-    this.writers = writers;
+    this.lengthPublisher = lengthPublisher;
     this.findWriter = findWriter;
     storedValue = new StoredValue(context, "recovered-dependencies", this::writeTo);
     storedValue.readEntries(this::readEntry);
@@ -53,27 +52,54 @@ final class RecoveredDependencies {
 
   /** Takes an own {@code post} of {@code channel} from before the loss of the store. */
   void addPost(ChannelId channel, Post post) {
-    List<Dependency> unsaved = HeaderExtension.getUnsavedDependencies(post.header());
-    for (Dependency dependency : DraftHeaders.getDependencies(post.header())) {
-      if (!dependency.channel().equals(channel)) {
-        addEntry(new Entry(dependency, !unsaved.contains(dependency)));
-        storedValue.markDirty();
+    List<Dependency> saved = new ArrayList<>(HeaderExtension.getSavedDependencies(post.header()));
+    saved.addAll(HeaderExtension.getSavedInheritedDependencies(post.header()));
+    saved.removeIf(dependency -> dependency.channel().equals(channel));
+    saved.stream()
+        .collect(Collectors.groupingBy(Dependency::channel))
+        .forEach((alias, heads) -> mergeSavedHeads(getEntries(alias), heads));
+    int entryCount = entriesByAlias.values().stream().mapToInt(List::size).sum();
+    for (Dependency dependency : HeaderExtension.getUnsavedDependencies(post.header())) {
+      if (!dependency.channel().equals(channel)
+          && !containsHead(dependency)
+          && entryCount++ < MAX_ENTRY_COUNT) {
+        getEntries(dependency.channel()).add(new Entry(dependency, false));
+      }
+    }
+    storedValue.markDirty();
+  }
+
+  private List<Entry> getEntries(ChannelId alias) {
+    return entriesByAlias.computeIfAbsent(alias, unused -> new ArrayList<>());
+  }
+
+  /**
+   * Takes the {@code heads} that one header names in one channel, one for each branch. Those of the
+   * header with the highest sequence number replace the others.
+   */
+  private static void mergeSavedHeads(List<Entry> entries, List<Dependency> heads) {
+    long sequence = getMaxSequence(heads);
+    long previousSequence = getMaxSequence(getSavedHeads(entries));
+    if (sequence > previousSequence) {
+      entries.removeIf(entry -> entry.getSequence() < sequence);
+    }
+    if (sequence >= previousSequence) {
+      for (Dependency head : heads) {
+        entries.removeIf(entry -> entry.dependency().tag() == head.tag());
+        entries.add(new Entry(head, true));
       }
     }
   }
 
-  private void addEntry(Entry entry) {
-    List<Entry> entries =
-        entriesByAlias.computeIfAbsent(entry.dependency().channel(), unused -> new ArrayList<>());
-    List<Entry> sameState = new ArrayList<>(entries);
-    sameState.removeIf(other -> other.isSaved() != entry.isSaved());
-    if (!containsTag(sameState, entry.dependency().tag())) {
-      entries.add(entry);
-      sameState.add(entry);
-      if (sameState.size() > MAX_ENTRY_COUNT) {
-        entries.remove(Collections.min(sameState, Comparator.comparingLong(Entry::getSequence)));
-      }
-    }
+  private static List<Dependency> getSavedHeads(List<Entry> entries) {
+    return entries.stream()
+        .filter(Entry::isSaved)
+        .map(Entry::dependency)
+        .collect(Collectors.toCollection(ArrayList::new));
+  }
+
+  private static long getMaxSequence(List<Dependency> heads) {
+    return heads.stream().mapToLong(Dependency::sequence).max().orElse(0);
   }
 
   boolean containsHead(Dependency head) {
@@ -84,40 +110,39 @@ final class RecoveredDependencies {
     return entries.stream().anyMatch(entry -> entry.dependency().tag() == tag);
   }
 
-  /** Returns the last missing saved message of each channel other than {@code channel}. */
-  List<Dependency> getHeads(ChannelId channel) {
-    removeObsoleteEntries();
+  /**
+   * Returns the last missing saved messages of each channel other than {@code channel}, unless
+   * {@code chain} already reaches them.
+   */
+  List<Dependency> getHeads(ChannelId channel, FrontierChain chain) {
+    updateEntries();
     List<Dependency> heads = new ArrayList<>();
+    Map<ChannelId, Long> namedSequences =
+        entriesByAlias.isEmpty() ? Map.of() : chain.getSequences();
     entriesByAlias.forEach(
         (alias, entries) -> {
           FeedWriter writer = findWriter.apply(alias);
-          if (!alias.equals(context.getPrivacyPolicy().getAlias(channel))) {
-            entries.stream()
-                .filter(entry -> isKnownSaved(entry, writer))
-                .filter(entry -> writer == null || !writer.hasDraft(entry.dependency().tag()))
-                .max(Comparator.comparingLong(Entry::getSequence))
-                .ifPresent(entry -> heads.add(entry.dependency()));
+          List<Dependency> saved = getSavedHeads(entries);
+          saved.removeIf(head -> writer != null && writer.hasDraft(head.tag()));
+          if (!alias.equals(context.getPrivacyPolicy().getAlias(channel))
+              && getMaxSequence(saved) > namedSequences.getOrDefault(alias, 0L)) {
+            heads.addAll(saved);
           }
         });
     return heads;
   }
 
-  /**
-   * A saved length may cover the sequence number of a lost post. It therefore counts only for an
-   * open channel, whose {@code writer} can release that post.
-   */
-  private boolean isKnownSaved(Entry entry, @Nullable FeedWriter writer) {
-    ChannelId alias = entry.dependency().channel();
-    return entry.isSaved()
-        || (writer != null
-            && writers.values().stream()
-                .anyMatch(
-                    other -> other.getSavedLengths().getLength(alias) >= entry.getSequence()));
-  }
-
-  private void removeObsoleteEntries() {
+  /** Marks the entries that a saved length covers as saved, and removes the obsolete ones. */
+  private void updateEntries() {
     entriesByAlias.forEach(
         (alias, entries) -> {
+          for (Entry entry : new ArrayList<>(entries)) {
+            if (!entry.isSaved() && entry.getSequence() <= lengthPublisher.getMaxLength(alias)) {
+              entries.remove(entry);
+              mergeSavedHeads(entries, List.of(entry.dependency()));
+              storedValue.markDirty();
+            }
+          }
           FeedWriter writer = findWriter.apply(alias);
           if (writer != null && entries.removeIf(entry -> isObsolete(entry, writer))) {
             storedValue.markDirty();
@@ -130,17 +155,17 @@ final class RecoveredDependencies {
   private boolean isObsolete(Entry entry, FeedWriter writer) {
     return entry.getSequence() <= writer.getChannel().getFeedEnd(context.getSelf())
         || writer.getReleases().findSurvivingSequence(context.getSelf(), entry.dependency()) >= 0
-        || (isKnownSaved(entry, writer) && !writer.hasOwnEvidence());
+        || (entry.isSaved() && !writer.hasOwnEvidence());
   }
 
   void flush() {
-    removeObsoleteEntries();
+    updateEntries();
     storedValue.flush();
   }
 
   private void readEntry(WireReader reader) {
     Dependency dependency = Dependency.readFrom(reader).withTimestamp(reader.readVarint());
-    addEntry(new Entry(dependency, reader.readBoolean()));
+    getEntries(dependency.channel()).add(new Entry(dependency, reader.readBoolean()));
   }
 
   private void writeTo(WireWriter writer) {

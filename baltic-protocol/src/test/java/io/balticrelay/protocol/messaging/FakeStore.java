@@ -35,6 +35,7 @@ final class FakeStore implements MessageStore, Outbox {
   private final Map<ChannelId, FakeLog> logs = new HashMap<>();
   private final Set<ChannelId> openLogs = new TreeSet<>();
   final Map<String, byte[]> states = new HashMap<>();
+  final Map<String, byte[]> stateCopies = new HashMap<>();
   private Map<String, byte[]> syncedStates = Map.of();
   private final Map<ChannelId, Map<String, byte[]>> channelStates = new HashMap<>();
   private final Map<ChannelId, Map<Long, Post>> pendingPosts = new TreeMap<>();
@@ -155,6 +156,11 @@ final class FakeStore implements MessageStore, Outbox {
   @Override
   public List<Post> getPendingPosts(ChannelId channel) {
     return List.copyOf(getPending(channel).values());
+  }
+
+  @Override
+  public StateStore getStateCopies() {
+    return new FakeState(stateCopies, () -> isDiskFull);
   }
 
   @Override

@@ -238,6 +238,42 @@ class RecoveredOrderTest {
   }
 
   @Test
+  void postDependsOnMessageOfAClosedChannelThatASavedLengthCovers() {
+    long jobId = postMessage(JOBS);
+    postMessage(CHAT);
+    fleet.advanceTime(5_000);
+    Dependency job = getDependency(JOBS, jobId);
+    author.restartWithEmptyDisk();
+    recoverChat();
+
+    assertThat(postAndGetDependencies(NOTES)).contains(job);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void postDependsOnWholeSavedFrontierOfARecoveredHeader(boolean isInherited) {
+    List<Dependency> frontier = new ArrayList<>();
+    for (int index = 0; index < 70; index++) {
+      frontier.add(new Dependency(ChannelId.fromName("room" + index), 1, index));
+    }
+    frontier.addAll(List.of(new Dependency(JOBS, 5, 100), new Dependency(JOBS, 3, 101)));
+    MessageHeader header =
+        HeaderExtension.setFrontier(
+            new MessageHeader(1, 0, List.of()),
+            isInherited ? List.of() : frontier,
+            isInherited ? frontier : List.of(),
+            dependency -> true,
+            true);
+    author.store.addPost(CHAT, fleet.createPost(10).withHeader(header));
+    author.restartProcess();
+    recoverChat();
+    author.restartWithEmptyDisk();
+    recoverChat();
+
+    assertThat(postAndGetDependencies(NOTES)).containsAll(frontier);
+  }
+
+  @Test
   void forgetBacklogReleasesDependencyOnAFormerlyClosedChannel() {
     Dependency job = postSavedJobAndChat();
     author.restartWithEmptyDisk();

@@ -4,6 +4,7 @@ import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.port.Outbox;
+import io.balticrelay.protocol.port.StateStore;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -19,6 +20,7 @@ final class SimulatedOutbox implements Outbox {
       List.of(new MemberId(-1), new MemberId(-2), new MemberId(-3));
 
   private final WriteCache writeCache;
+  private final SimulatedState stateCopies;
   private final List<Consumer<SimulatedOutbox>> records = new ArrayList<>();
   private final Map<ChannelId, Map<Long, Post>> pendingPosts = new TreeMap<>();
   private final Map<PostKey, List<MemberId>> holdersByPost = new HashMap<>();
@@ -27,11 +29,13 @@ final class SimulatedOutbox implements Outbox {
 
   SimulatedOutbox(WriteCache writeCache) {
     this.writeCache = writeCache;
+    this.stateCopies = new SimulatedState(writeCache);
   }
 
   /** Copies the records of {@code source} into this empty outbox. */
   void copyFrom(SimulatedOutbox source) {
     records.addAll(source.records);
+    stateCopies.copyFrom(source.stateCopies);
     rebuildIndex();
   }
 
@@ -67,6 +71,11 @@ final class SimulatedOutbox implements Outbox {
   @Override
   public List<Post> getPendingPosts(ChannelId channel) {
     return List.copyOf(pendingPosts.getOrDefault(channel, Map.of()).values());
+  }
+
+  @Override
+  public StateStore getStateCopies() {
+    return stateCopies;
   }
 
   @Override
