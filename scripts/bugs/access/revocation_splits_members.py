@@ -56,7 +56,7 @@ def run_revocation_splits_members(lab: Lab) -> str:
     is_delivered = poll_condition(lambda: read_texts(added, channel) == ["first", "second", "third"], READ_TIMEOUT_S)
     summary = (
         f"the added member's post got {status}, and it reads {read_texts(added, channel)}, {describe_channel(added, channel)};"
-        f" in the other member's roster is_member={added.id in get_roster(absent, channel)['members']}"
+        f" is_attested={is_attested}; in the other member's roster is_member={added.id in get_roster(absent, channel)['members']}"
     )
     require_promise(status == 200 and is_delivered, summary)
     return summary
