@@ -43,6 +43,25 @@ class SavingTest {
   }
 
   @Test
+  void savesOnlyWhenTheAuthorHasSyncedItsLog() {
+    List<FakeDevice> laptops = fleet.addMesh(3);
+    fleet.linkToAll(author, laptops);
+    fleet.advanceTime(1_000);
+
+    // The outbox's sync succeeds. Every sync from the append to the log onward fails.
+    long postId = author.postMessage();
+    fleet.advanceTime(1);
+    author.store.isSyncFailing = true;
+    fleet.advanceTime(5_000);
+    assertThat(laptops).allMatch(laptop -> laptop.store.openLog(CHANNEL).getMessageCount() == 1);
+    assertThat(author.getHolders(postId)).isEmpty();
+    author.store.isSyncFailing = false;
+    fleet.advanceTime(5_000);
+
+    assertThat(author.getHolders(postId)).containsExactlyInAnyOrderElementsOf(getIds(laptops));
+  }
+
+  @Test
   void asksOtherPeersWhenHoldersAreSilentOrFull() {
     List<FakeDevice> laptops = fleet.addMesh(5);
     fleet.linkToAll(author, laptops);
