@@ -112,6 +112,34 @@ class DashboardHistoryIT extends DashboardFixture {
   }
 
   @Test
+  void aFilledGapThatIsTooLongToListIsNotShownAsMissing() throws Exception {
+    Node reader = startReaderWithMessages(600);
+    postLines(contact, 600, 1_200);
+    reader.client().awaitMessages(CHANNEL, 1_200);
+    openDashboard("phone");
+    // During the catch-up, the history has the 20 oldest messages and 30 previews.
+    page.interceptRequests(
+        """
+        if (!path.includes("/history") || window.isGapFilled) return send(path, options);
+        const readPage = async (query) => (await send(`/v1/channels/crew/history?limit=1000${query}`, options)).json();
+        const newer = await readPage("");
+        const older = await readPage(`&before=${encodeURIComponent(newer.next)}`);
+        const previews = newer.messages.slice(0, 30).map((message) => ({ ...message, preview: true }));
+        return Response.json({ messages: [...previews, ...older.messages.slice(-20)], next: null, complete: false });
+        """);
+    waitForText(browser, "messages", "have not arrived: 1,150");
+    page.leaveLiveView();
+
+    browser.executeScript("window.isGapFilled = true");
+
+    waitForText(browser, "channel-problem", "Too many newer messages");
+    assertThat(page.findElement("messages").getDomProperty("textContent"))
+        .doesNotContain("not arrived", "preview")
+        .contains("not listed here: 1,150");
+    assertThat(page.getListedTexts()).contains("line 0");
+  }
+
+  @Test
   void scrollingDownSkipsNoMessage() throws Exception {
     Node reader = startReaderWithMessages(60);
     openDashboard("phone");

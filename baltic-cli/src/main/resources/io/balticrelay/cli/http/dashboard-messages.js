@@ -37,6 +37,9 @@ function createView(channel) {
   };
 }
 
+/** No reload reaches the messages of a detached view, so it cannot tell which of its gaps and previews remain. */
+const isDetached = ({ unreachedId }) => unreachedId !== null;
+
 export const getSelectedChannel = () => view.channel;
 
 /** Only the user's own event may replace a selected channel, never the continuation of a request. */
@@ -83,7 +86,7 @@ function describeState(message) {
   if (post !== undefined || state === "stored") {
     return describeUnsavedPost(post);
   }
-  if (message.authorRevoked || message.preview) {
+  if (message.authorRevoked || (message.preview && !isDetached(view))) {
     return message.authorRevoked ? "author revoked" : "preview";
   }
   return state === "unknown" ? "holders unknown" : (state ?? "");
@@ -110,7 +113,8 @@ function updateMessageItem(item, message) {
   const device = message.author === nodeStatus.id ? "this device" : message.author;
   const author = message.authorName ? `${message.authorName} (${device})` : device;
   const time = message.timestamp ? ` · ${new Date(message.timestamp).toLocaleString()}` : "";
-  setText(gap, message.gapCount > 0 ? `Messages of this author that have not arrived: ${message.gapCount.toLocaleString()}` : "");
+  const gapState = isDetached(view) ? "are not listed here" : "have not arrived";
+  setText(gap, message.gapCount > 0 ? `Messages of this author that ${gapState}: ${message.gapCount.toLocaleString()}` : "");
   setText(heading, author + time);
   setText(state, describeState(message));
   state.classList.toggle("saved", state.textContent === "saved");
@@ -137,7 +141,7 @@ function describeChannelProblem(status) {
   if (status === null) {
     return "";
   }
-  if (view.unreachedId !== null) {
+  if (isDetached(view)) {
     return "Too many newer messages have arrived to list them here. Go back to the live messages, and page back from there.";
   }
   const missingText = `Catching up. Messages that are still missing from this history: ${status.missingCount.toLocaleString()}`;
