@@ -1,9 +1,9 @@
-# A bad sector in `outbox` or `state` prevents a start (open)
+# A bad sector in `outbox` or `state` prevents a start
 
 - **Found by** the storage tester, a model, as a known issue. `storage/bad_outbox_sector_stops_node` shows it: the only holder exits, and its
   intact log reaches nobody until the operator moves the file away.
 - **Cause.** The store opens only after it has replayed both files.
-- **Attempt.** [The patch](unreadable-device-files.patch) retries for 10 s, and then starts with a copy whose unreadable sectors are zeros.
+- **Attempt.** A patch, since deleted, retries for 10 s, and then starts with a copy whose unreadable sectors are zeros.
   It keeps the original, and a later start that can read an outbox adds its unsaved posts. The script passed with it.
 - **Why it was withdrawn.** The tester of fixes, a model, showed two worse bugs in it, each in two of two runs. After a read error during
   one start, the author signed its posts in the order 1-3, 9-12, 4-8, for every follower (`storage/outbox_read_error_reorders_posts`).
@@ -19,3 +19,5 @@
   are saved or lost. A missed guard in one of them would lose data, which the refusal does not. docs/operations.md has the manual remedy.
 - **Smaller changes, rejected by reading.** Emptying `outbox` at a clean stop helps neither after a kill nor for `state`. Retries at the start
   help only with a transient error, which a second start already survives.
+
+Fixed by the [read-only store](read-only-store.md).

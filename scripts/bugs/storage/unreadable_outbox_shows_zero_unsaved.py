@@ -13,10 +13,10 @@ Fix: Report every channel as uncounted while an unreadable outbox exists, and re
 import sys
 import time
 
-from audit_client import post_text, wait_until_current
+from audit_client import post_text
 from bad_sector_support import add_bad_sector
 from netlab import CHANNEL, IS_CONTROL, Lab, LabNode, start_connected
-from storage_support import create_texts, poll_until, read_stream, require_promise, run_script, try_start
+from storage_support import create_texts, poll_until, read_stream, require_promise, require_setup, run_script, try_start
 
 
 def read_unsaved_column(node: LabNode) -> list[str]:
@@ -36,7 +36,7 @@ def run_scenario(lab: Lab) -> str:
     if not IS_CONTROL:
         add_bad_sector(lab, author, author.store_directory / "outbox", 0)
     if try_start(author):
-        wait_until_current(author, CHANNEL)
+        require_setup(poll_until(lambda: author.get_status()["state"] == "connected", 60), "the author is not connected after 60 s")
         time.sleep(10)
         is_shown_as_saved = set(read_unsaved_column(author)) == {"0"}
         received_count = len(read_stream(reader).texts)

@@ -421,6 +421,7 @@ public final class BalticNode implements AutoCloseable {
     return futures.publishCall(
         engine.calls.runCall(
             () -> {
+              engine.store.requireWritable();
               membership.startRetirement();
               messaging.startRetirement();
             }));

@@ -346,6 +346,7 @@ final class PostTracker {
     List<MemberId> holders =
         id.author().equals(self) ? messaging.getHolders(channel, id.postId()) : null;
     if (holders == null) {
+      store.requireWritable(); // Otherwise the post may be in the unreadable part of the outbox.
       throw new BalticException(
           Reason.UNKNOWN_MESSAGE, "this device has no record of posting message " + id);
     }
@@ -393,6 +394,7 @@ final class PostTracker {
     void storePosts(ProtocolCalls.Promise<Void> promise) {
       try {
         followedChannels.checkFollowed(channelName);
+        store.requireWritable();
         // The followed set changes on another thread, possibly just before the protocol is told.
         engine.attachChannel(channelName);
         engine.authorNames.publishName(channel);

@@ -9,8 +9,10 @@ import io.balticrelay.store.ChannelReader;
 import io.balticrelay.store.DiskUsage;
 import java.util.Collections;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Takes a {@link NodeStatus} on the protocol thread. */
@@ -43,18 +45,31 @@ final class StatusReader {
         membership.getPendingHandshakeCount(),
         Collections.unmodifiableMap(channels),
         Collections.unmodifiableMap(counters),
-        engine.storeMonitor.createStatus(usage, describeRebuild(engine)),
+        engine.storeMonitor.createStatus(usage, describeStoreProblem(engine)),
         engine.isMetered(),
         membership.isRevoked(engine.identity.getMemberId()),
         membership.getDuplicateIdentityReporter(),
         Collections.unmodifiableList(problems),
         Collections.unmodifiableMap(unsavedCounts),
-        List.copyOf(engine.protocol.getMessaging().checkClosedLogs()),
+        listUncountedChannels(engine),
         engine.protocol.getMessaging().isRetiring(),
         List.copyOf(engine.protocol.getMessaging().listUnconfirmedLogs()));
   }
 
-  private static @Nullable String describeRebuild(NodeEngine engine) {
+  /** The outbox of a read-only store may have unread posts in any channel. */
+  private static List<ChannelId> listUncountedChannels(NodeEngine engine) {
+    Set<ChannelId> channels = new LinkedHashSet<>(engine.protocol.getMessaging().checkClosedLogs());
+    if (engine.store.getReadOnlyReason() != null) {
+      channels.addAll(engine.followedChannels.getAll().values());
+      channels.addAll(engine.store.listLogs());
+    }
+    return List.copyOf(channels);
+  }
+
+  private static @Nullable String describeStoreProblem(NodeEngine engine) {
+    if (engine.store.getReadOnlyReason() != null) {
+      return engine.store.getReadOnlyReason();
+    }
     for (Map.Entry<ChannelId, String> channel : engine.followedChannels.getNames().entrySet()) {
       if (engine.store.isRebuilding(channel.getKey())) {
         return "the index of channel '" + channel.getValue() + "' is being rebuilt";

@@ -49,6 +49,7 @@ final class StoredPostReader {
     return engine.calls.submitCall(
         this::checkArchives,
         promise -> {
+          engine.store.requireWritable();
           boolean hasMore = !readPosts(afterChannel, afterId);
           syncChannels(listedChannels.iterator(), promise, new StoredPostPage(posts, hasMore));
         });

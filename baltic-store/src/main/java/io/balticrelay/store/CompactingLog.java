@@ -1,6 +1,7 @@
 package io.balticrelay.store;
 
 import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.port.StoreException;
 import io.balticrelay.protocol.wire.MalformedDataException;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
@@ -10,6 +11,8 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -78,7 +81,7 @@ final class CompactingLog implements Syncable, Closeable {
     this.minObsoleteBytes = minObsoleteBytes;
     this.state = state;
     // After a process crash, the replayed updates are not durable until the next sync.
-    file = createFile(replayUpdates(), 0);
+    file = createFile(replayOrSetReadOnly(), 0);
     try {
       context.files().rewriteBytes(path, markedBytes, updateEnd);
     } catch (IOException e) {
@@ -89,6 +92,10 @@ final class CompactingLog implements Syncable, Closeable {
 
   /** Appends an update, which the caller then applies to the state. */
   void appendUpdate(Consumer<WireWriter> encoder) {
+    String readOnlyReason = context.lock().getReadOnlyReason();
+    if (readOnlyReason != null) {
+      throw new StoreException(readOnlyReason, false, null);
+    }
     byte[] block = encodeCopies(encoder);
     context.committer().markModified(this);
     if (deferredUpdates != null) {
@@ -167,6 +174,23 @@ final class CompactingLog implements Syncable, Closeable {
   public synchronized void close() {
     isClosed = true;
     file.close();
+  }
+
+  /**
+   * An unreadable file of the device makes the store read-only, so that the logs are still served.
+   * Any write could overtake or replace the unread updates.
+   */
+  private long replayOrSetReadOnly() throws IOException {
+    try {
+      return replayUpdates();
+    } catch (UnreadableFileException | FileSystemException e) {
+      if (channel != null || e instanceof AccessDeniedException) {
+        throw e;
+      }
+      context.lock().setReadOnly("its file '" + path.getFileName() + "' is unreadable", e);
+      context.files().evictFiles(context.getDirectory()); // Some may be open for writing.
+      return updateEnd;
+    }
   }
 
   /**

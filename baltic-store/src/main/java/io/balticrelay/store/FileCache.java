@@ -84,6 +84,9 @@ final class FileCache implements Closeable {
    * may still serve those bytes, but would leave them out of the next sync.
    */
   void rewriteBytes(Path path, long startPosition, long endPosition) throws IOException {
+    if (lock.isReadOnly()) {
+      return; // No sync follows.
+    }
     for (long position = startPosition; position < endPosition; position += REWRITE_CHUNK_BYTES) {
       ByteBuffer bytes =
           readBytes(path, position, (int) Math.min(REWRITE_CHUNK_BYTES, endPosition - position));
@@ -134,7 +137,11 @@ final class FileCache implements Closeable {
       if (isClosed) {
         throw new IOException("the store is closed");
       }
-      lock.requireIntactStore();
+      if (mode == StandardOpenOption.READ) {
+        lock.requireSameDirectory();
+      } else {
+        lock.requireIntactStore();
+      }
       file = new OpenFile(disk.openFile(path, mode));
       files.put(path, file);
       if (files.size() > MAX_FILE_COUNT) {

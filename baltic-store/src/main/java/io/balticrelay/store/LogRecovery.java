@@ -54,8 +54,8 @@ final class LogRecovery {
   }
 
   /**
-   * Passes every record after {@code checkpoint} to {@code consumer}, makes them all durable, and
-   * returns the log's end.
+   * Passes every record after {@code checkpoint} to {@code consumer}, makes them all durable unless
+   * the store is read-only, and returns the log's end.
    */
   static ActiveSegment replayLog(
       StoreContext context,
@@ -91,7 +91,7 @@ final class LogRecovery {
         directory.discardLastSegment(context);
         return recovery.activateSegment();
       }
-      if (mayBeUnsynced && !recovery.unindexedRecords.isEmpty()) {
+      if (mayBeUnsynced && !recovery.unindexedRecords.isEmpty() && !context.lock().isReadOnly()) {
         recovery.rewriteUnindexedRecords();
         context.files().syncFile(directory.getSegmentPath(start));
       }
@@ -193,7 +193,7 @@ final class LogRecovery {
       return new ActiveSegment(context, directory, startPosition, 0, 0, List.of());
     }
     if (segmentFileBytes < recordBytes || formFailure != null || tailFailure != null) {
-      if (tailFailure != null) {
+      if (tailFailure != null && !context.lock().isReadOnly()) {
         context.files().syncFile(directory.getSegmentPath(startPosition));
       }
       completeIndexFile();
@@ -206,8 +206,10 @@ final class LogRecovery {
     ActiveSegment segment =
         new ActiveSegment(
             context, directory, startPosition, indexFileBytes, indexedBytes, unindexedRecords);
-    rewriteUnindexedRecords();
-    segment.syncPrefix(segment.getSize());
+    if (!context.lock().isReadOnly()) {
+      rewriteUnindexedRecords();
+      segment.syncPrefix(segment.getSize());
+    }
     return segment;
   }
 

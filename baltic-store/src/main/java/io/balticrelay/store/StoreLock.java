@@ -3,6 +3,8 @@ package io.balticrelay.store;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -19,7 +21,10 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** Exclusive use of a store directory whose format version this code can read. */
+/**
+ * Exclusive use of a store directory whose format version this code can read. Every write and sync
+ * passes {@link #requireIntactStore}, so this is also where a store becomes read-only.
+ */
 final class StoreLock implements Closeable {
   /** The version is the name of an empty file, which damage to file contents cannot change. */
   private static final String FORMAT_PREFIX = "format-";
@@ -51,6 +56,7 @@ final class StoreLock implements Closeable {
 
   private volatile boolean hasSyncedSinceStamp;
   private boolean isMigrating;
+  private volatile @Nullable String readOnlyReason;
 
   private StoreLock(Path directory) {
     this.directory = directory;
@@ -83,11 +89,39 @@ final class StoreLock implements Closeable {
     return directory;
   }
 
+  /** Refuses all writes and syncs until the store is closed. Only its opening may call this. */
+  void setReadOnly(String problem, IOException cause) {
+    if (readOnlyReason == null) {
+      readOnlyReason =
+          "the store is read-only, because "
+              + problem
+              + " ("
+              + cause.getMessage()
+              + "); repair or replace the disk, and restart the node";
+    }
+  }
+
+  @Nullable String getReadOnlyReason() {
+    return readOnlyReason;
+  }
+
+  boolean isReadOnly() {
+    return readOnlyReason != null;
+  }
+
+  /** Like {@link #requireSameDirectory}, but also throws if the store is read-only. */
+  void requireIntactStore() throws IOException {
+    requireSameDirectory();
+    if (isReadOnly()) {
+      throw new IOException(readOnlyReason);
+    }
+  }
+
   /**
    * Throws, now and at each later call, if the directory has been deleted, replaced or overwritten.
    * Open files would still take writes, which the next start would not find. Thread-safe.
    */
-  synchronized void requireIntactStore() throws IOException {
+  synchronized void requireSameDirectory() throws IOException {
     if (isReleased) {
       throw new IOException("the store is closed");
     }
@@ -133,7 +167,7 @@ final class StoreLock implements Closeable {
   }
 
   boolean isMigrating() {
-    return isMigrating;
+    return isMigrating && !isReadOnly();
   }
 
   void finishMigration() throws IOException {
@@ -178,8 +212,18 @@ final class StoreLock implements Closeable {
   }
 
   private void lockDirectory(Disk disk) throws IOException {
-    lockFile = disk.openFile(lockPath, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-    if (lockFile.tryLock() == null) {
+    try {
+      lockFile = disk.openFile(lockPath, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    } catch (FileSystemException e) {
+      // EROFS has no exception class, and a localized message. Wrong permissions are no disk fault.
+      if (e instanceof AccessDeniedException || !Files.isRegularFile(lockPath)) {
+        throw e;
+      }
+      lockFile = disk.openFile(lockPath, StandardOpenOption.READ);
+      setReadOnly("its files cannot be written", e);
+    }
+    // A shared lock needs no writable descriptor, and excludes every node that would write.
+    if (lockFile.tryLock(0, Long.MAX_VALUE, /* shared= */ isReadOnly()) == null) {
       throw new IOException(directory + " is in use by another process");
     }
     lockFileKey = Disk.readFileKey(lockPath);
@@ -203,6 +247,9 @@ final class StoreLock implements Closeable {
                 + " to "
                 + CURRENT_FORMAT);
       }
+    }
+    if (isReadOnly()) {
+      return;
     }
     Optional<String> compatibleMarker =
         names.stream().filter(COMPATIBLE_FORMATS::contains).findFirst();

@@ -43,7 +43,7 @@ final class StoreOwner {
               + context.self()
               + "; restore the first member's identity/, or move store/ away, which abandons that member's unsaved posts");
     }
-    if (!isRecorded) {
+    if (!isRecorded && !context.lock().isReadOnly()) {
       try {
         // The first sync of the outbox or of the state syncs the directory too.
         Files.createFile(directory.resolve(FILE_PREFIX + context.self()));

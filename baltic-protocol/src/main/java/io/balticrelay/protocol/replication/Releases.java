@@ -74,6 +74,9 @@ public final class Releases {
    */
   void signRelease(
       Collection<Dependency> dependencies, long survivingSequence, List<Dependency> heads) {
+    if (channel.getContext().getStore().getReadOnlyReason() != null) {
+      return; // The posts may be in the unreadable part of the outbox.
+    }
     List<Dependency> all = new ArrayList<>(dependencies);
     for (int start = 0; start < all.size(); start += MAX_DEPENDENCY_COUNT) {
       int end = Math.min(all.size(), start + MAX_DEPENDENCY_COUNT);
