@@ -6,3 +6,5 @@
 - **Fix:** `TaggedFuture` records which method created a stage. A chain with a stage of an `*Either` method takes the batch only by accessing the list.
 - **Cost:** One field for each stage.
 - **Test:** `ReadAfterTimeoutTest.aCallbackThatIsBusyWithTheOtherFutureConsumesNoMessage`.
+
+The tracking of read stages is superseded by [reads that take a cursor](cursor-reads.md).

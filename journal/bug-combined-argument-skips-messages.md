@@ -5,3 +5,5 @@
 - **Cause:** `other` creates that stage, so the node sees neither its function nor its timeout, but only an access to the list.
 - **Why it has no fix:** A program that receives the result makes the same calls to the node, [as with `anyOf`](bug-indirect-retrieval-repeats-messages.md).
 - **Test:** `clients/combined_argument_skips_messages`, an expected failure.
+
+The tracking of read stages is superseded by [reads that take a cursor](cursor-reads.md).

@@ -9,3 +9,5 @@
   an attempt that counted dependents failed for this reason. The stage's callback does run with the batch. `anyOf(read, timer)` is safe.
 - **Cost:** One queue entry for each stage of a pending read.
 - **Test:** `ReadAfterTimeoutTest.aLaterStageThatEndsBeforeItsReadConsumesNoMessage`.
+
+The tracking of read stages is superseded by [reads that take a cursor](cursor-reads.md).

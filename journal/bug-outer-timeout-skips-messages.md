@@ -7,3 +7,5 @@
 - **Why no fix exists:** The library sees the same calls whether or not that wait has timed out. Offering the batch again would repeat every batch for a reader whose waits succeed.
   The manual now names these forms beside `anyOf`.
 - **Test:** `clients/outer_timeout_skips_messages`, an expected failure.
+
+The tracking of read stages is superseded by [reads that take a cursor](cursor-reads.md).

@@ -6,3 +6,5 @@
 - **Rejected, by reasoning:** letting a read take the batch if its thread has accessed the function's view. A reader that shares a pool with its
   decoding tasks makes the same calls after a timeout, and would lose the batch. The earlier fix stays, because it replaces three kinds of loss by this repeat.
 - **Test:** `clients/polled_loop_repeats_batch`, an expected failure.
+
+The tracking of read stages is superseded by [reads that take a cursor](cursor-reads.md).

@@ -7,3 +7,5 @@
   `readAvailable` returns none.
 - **Cost:** A second `get` on the timed-out future, after `readAvailable`, throws `CancellationException`.
 - **Test:** `ReadAfterTimeoutTest`.
+
+The tracking of read stages is superseded by [reads that take a cursor](cursor-reads.md).

@@ -6,3 +6,5 @@
 - **Fix:** `TaggedFuture.wrapAction`. Such a stage has no input, so it counts if its parent is complete when it starts.
 - **Cost:** None.
 - **Test:** `ReadAfterTimeoutTest.aFunctionThatPrecedesRunAfterEitherTakesItsBatch`.
+
+The tracking of read stages is superseded by [reads that take a cursor](cursor-reads.md).

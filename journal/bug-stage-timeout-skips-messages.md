@@ -6,3 +6,5 @@
 - **Fix:** A direct stage that times out, is cancelled or completes before its read does not count.
 - **Cost:** One list for each read. A timeout of a later stage in the chain is still not seen.
 - **Test:** `ReadAfterTimeoutTest.aStageThatEndsBeforeItsReadConsumesNoMessage`.
+
+The tracking of read stages is superseded by [reads that take a cursor](cursor-reads.md).

@@ -12,3 +12,5 @@
   whose wait has timed out, so no subscription can serve both; an empty list loses and repeats nothing.
 - **Test:** `ReadAfterTimeoutTest`.
 - **Rejected:** By reasoning: repeating the batch without emptying the first list gives the second program duplicates.
+
+The tracking of read stages is superseded by [reads that take a cursor](cursor-reads.md).

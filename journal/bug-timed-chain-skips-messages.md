@@ -9,3 +9,5 @@
 - **Cost:** One small object for each stage. A `whenComplete` or `thenCombine` after a function counts as no consumer, so after a timeout it can see a batch twice.
 - **Tests:** `ReadAfterTimeoutTest`: `aResultThatNobodyHasRetrievedAfterATimeoutConsumesNoMessage`, `aTimedOutFunctionThatRunsAfterTheNextReadConsumesNoMessage`,
   `aConsumerOfADefaultValueConsumesNoMessage` and `aFunctionOfTwoReadsTakesTheOthersBatchUnlessItHasTimedOut`.
+
+The tracking of read stages is superseded by [reads that take a cursor](cursor-reads.md).

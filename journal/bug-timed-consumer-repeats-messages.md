@@ -8,3 +8,5 @@
 - **Rejected, by reasoning:** cancelling those stages, since their error handlers would run; letting the first consumer that starts win, since it may fill a list that nobody reads.
 - **Cost:** A skipped consumer's stage completes normally. Each repeated read visits the stages of the earlier polls.
 - **Test:** `ReadAfterTimeoutTest.onlyTheConsumerOfTheLastPollGetsTheBatch` (3 of 3 cases fail without the fix), `aSkippedConsumerTakesNoBatch`, and `clients/timed_consumer_repeats_messages`.
+
+The tracking of read stages is superseded by [reads that take a cursor](cursor-reads.md).

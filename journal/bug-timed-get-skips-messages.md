@@ -9,3 +9,5 @@
 - **Test:** `MissedBatchTest`.
 - **Rejected:** By reasoning: cancelling the read at the timeout breaks programs that call `get` on the same future again.
   Repeating every batch until it is seen to be taken loops for ever under `anyOf`.
+
+The tracking of read stages is superseded by [reads that take a cursor](cursor-reads.md).

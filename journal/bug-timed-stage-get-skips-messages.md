@@ -9,3 +9,5 @@
 - **Cost:** A function with side effects sees such a batch twice. A repeat is visible from the offsets, and a loss is not.
 - **Tests:** `ReadAfterTimeoutTest.aResultThatNobodyHasRetrievedAfterATimeoutConsumesNoMessage`. `aResultThatIsRetrievedAfterATimeoutIsNotRepeated` and
   `aConsumerThatRunsAfterATimeoutTakesItsBatch` pass without the fix too; they guard against duplicates.
+
+The tracking of read stages is superseded by [reads that take a cursor](cursor-reads.md).

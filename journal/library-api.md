@@ -58,3 +58,5 @@ of other commits between the versions (the library's own posting rate doubled in
 | `post --lines` | 259, 195 | 1,273, 1,008 | Batches of up to 64 KB |
 | HTTP reading | 61,709, 55,462 | 81,292, 69,136 | The disk thread reads the next batch during the encoding |
 | `tail --json` | 39,980, 37,012 | 77,363, 67,216 | The above, and copying bytes without decoding |
+
+The tracking of read stages is superseded by [reads that take a cursor](cursor-reads.md).

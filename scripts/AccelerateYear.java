@@ -1,5 +1,6 @@
 import io.balticrelay.node.BalticNode;
 import io.balticrelay.node.Cursor;
+import io.balticrelay.node.Message;
 import io.balticrelay.node.NodeBuilder;
 import io.balticrelay.node.RetentionPolicies;
 import io.balticrelay.node.Subscription;
@@ -119,8 +120,10 @@ public final class AccelerateYear {
   private static long countMessages(BalticNode node) {
     long messageCount = 0;
     try (Subscription stream = node.subscribeAll(Cursor.START)) {
-      for (int count = -1; count != 0; messageCount += count) {
-        count = awaitResult(stream.readAvailable()).size();
+      List<Message> batch = awaitResult(stream.readAvailable(Cursor.START));
+      while (!batch.isEmpty()) {
+        messageCount += batch.size();
+        batch = awaitResult(stream.readAvailable(batch.get(batch.size() - 1).cursor()));
       }
     }
     return messageCount;

@@ -6,7 +6,6 @@ import io.balticrelay.node.Message;
 import io.balticrelay.node.Subscription;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 
@@ -19,7 +18,7 @@ public final class ComposedReads {
   private static final int TIMEOUT_MILLIS = 500;
   private static final int READ_COUNT = 8;
 
-  private static final List<String> RECEIVED = new CopyOnWriteArrayList<>();
+  private static final ProcessedMessages RECEIVED = new ProcessedMessages();
 
   public static void main(String[] arguments) throws Exception {
     try (BalticNode node =
@@ -38,7 +37,7 @@ public final class ComposedReads {
           default -> throw new IllegalArgumentException("unknown case " + arguments[2]);
         }
       }
-      ClientSupport.printValue("received", String.join(" ", RECEIVED));
+      ClientSupport.printValue("received", RECEIVED.formatMessages(Message::offset));
     }
   }
 
@@ -51,10 +50,10 @@ public final class ComposedReads {
   private static void readEither(Subscription first, Subscription second, Runnable work)
       throws Exception {
     if (ClientSupport.IS_CONTROL) {
-      awaitMessages(first.readNext());
-      awaitMessages(second.readNext());
+      awaitMessages(readFirstChannel(first));
+      awaitMessages(readOtherChannel(second));
     } else {
-      awaitMessages(CompletableFuture.anyOf(first.readNext(), second.readNext()));
+      awaitMessages(CompletableFuture.anyOf(readFirstChannel(first), readOtherChannel(second)));
     }
     work.run();
   }
@@ -64,12 +63,12 @@ public final class ComposedReads {
     if (!ClientSupport.IS_CONTROL) {
       timer.completeOnTimeout(List.of(), TIMEOUT_MILLIS / 2, MILLISECONDS);
     }
-    awaitMessages(CompletableFuture.anyOf(subscription.readNext(), timer));
+    awaitMessages(CompletableFuture.anyOf(readFirstChannel(subscription), timer));
     work.run();
   }
 
   private static void readWithStageTimeout(Subscription subscription, Runnable work) {
-    CompletableFuture<List<Message>> read = subscription.readNext();
+    CompletableFuture<List<Message>> read = readFirstChannel(subscription);
     CompletableFuture<Void> stage = read.thenAccept(ComposedReads::recordMessages);
     (ClientSupport.IS_CONTROL ? read : stage).orTimeout(TIMEOUT_MILLIS, MILLISECONDS);
     stage.exceptionally(failure -> null).join();
@@ -77,13 +76,21 @@ public final class ComposedReads {
   }
 
   private static void readAfterPoll(Subscription subscription, Runnable work) throws Exception {
-    CompletableFuture<List<Message>> read = subscription.readNext();
+    CompletableFuture<List<Message>> read = readFirstChannel(subscription);
     boolean hasMessages = awaitMessages(read);
     work.run();
     if (!hasMessages) {
       CompletableFuture<Void> shutdown = new CompletableFuture<>();
       awaitMessages(ClientSupport.IS_CONTROL ? read : CompletableFuture.anyOf(read, shutdown));
     }
+  }
+
+  private static CompletableFuture<List<Message>> readFirstChannel(Subscription subscription) {
+    return subscription.readNext(RECEIVED.getCursor(ClientSupport.CHANNEL));
+  }
+
+  private static CompletableFuture<List<Message>> readOtherChannel(Subscription subscription) {
+    return subscription.readNext(RECEIVED.getCursor(OTHER_CHANNEL));
   }
 
   /** Returns false after a timeout. */
@@ -98,9 +105,6 @@ public final class ComposedReads {
   }
 
   private static void recordMessages(List<?> messages) {
-    for (Object element : messages) {
-      Message message = (Message) element;
-      RECEIVED.add(message.channel() + "/" + message.offset());
-    }
+    RECEIVED.addAll(messages.stream().map(Message.class::cast).toList());
   }
 }

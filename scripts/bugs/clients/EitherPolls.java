@@ -2,9 +2,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.balticrelay.node.BalticNode;
 import io.balticrelay.node.Cursor;
+import io.balticrelay.node.Message;
 import io.balticrelay.node.Subscription;
 import java.util.List;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeoutException;
 
 /**
@@ -12,7 +12,7 @@ import java.util.concurrent.TimeoutException;
  * receives. Two polls time out before each post, except in the control.
  */
 public final class EitherPolls {
-  private static final List<String> RECEIVED = new CopyOnWriteArrayList<>();
+  private static final ProcessedMessages RECEIVED = new ProcessedMessages();
 
   public static void main(String[] arguments) throws Exception {
     try (BalticNode node =
@@ -27,7 +27,7 @@ public final class EitherPolls {
         ClientSupport.sleepMillis(300);
         pollMessages(first, second, 2_000);
       }
-      ClientSupport.printValue("received", String.join(" ", RECEIVED));
+      ClientSupport.printValue("received", RECEIVED.formatMessages(Message::sequence));
     }
   }
 
@@ -35,12 +35,8 @@ public final class EitherPolls {
       throws Exception {
     try {
       first
-          .readNext()
-          .acceptEither(
-              second.readNext(),
-              messages ->
-                  messages.forEach(
-                      message -> RECEIVED.add(message.channel() + "/" + message.sequence())))
+          .readNext(RECEIVED.getCursor("jobs"))
+          .acceptEither(second.readNext(RECEIVED.getCursor("chat")), RECEIVED::addAll)
           .get(timeoutMillis, MILLISECONDS);
     } catch (TimeoutException e) {
       // The caller polls again.

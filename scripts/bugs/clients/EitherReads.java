@@ -6,7 +6,6 @@ import io.balticrelay.node.Message;
 import io.balticrelay.node.Subscription;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 
@@ -18,7 +17,7 @@ public final class EitherReads {
   private static final String OTHER_CHANNEL = "yard";
   private static final int WORK_MILLIS = 300;
 
-  private static final List<String> RECEIVED = new CopyOnWriteArrayList<>();
+  private static final ProcessedMessages RECEIVED = new ProcessedMessages();
 
   public static void main(String[] arguments) throws Exception {
     try (BalticNode node =
@@ -41,18 +40,18 @@ public final class EitherReads {
       reader.start();
       ClientSupport.printValue("ready", true);
       ClientSupport.readCommand();
-      ClientSupport.printValue("received", String.join(" ", RECEIVED));
+      ClientSupport.printValue("received", RECEIVED.formatMessages(Message::offset));
     }
   }
 
   @SuppressWarnings("unchecked")
   private static void readEither(Subscription first, Subscription second) {
     if (ClientSupport.IS_CONTROL) {
-      CompletableFuture.anyOf(first.readNext(), second.readNext())
+      CompletableFuture.anyOf(readFirstChannel(first), readOtherChannel(second))
           .thenAccept(messages -> storeMessages((List<Message>) messages))
           .join();
     } else {
-      first.readNext().acceptEither(second.readNext(), EitherReads::storeMessages).join();
+      readFirstChannel(first).acceptEither(readOtherChannel(second), EitherReads::storeMessages).join();
     }
   }
 
@@ -61,8 +60,7 @@ public final class EitherReads {
       RECEIVED.addAll(
           ClientSupport.IS_CONTROL
               ? decodeMessages(subscription.readNext().get(50, MILLISECONDS))
-              : subscription
-                  .readNext()
+              : readFirstChannel(subscription)
                   .thenApply(EitherReads::decodeMessages)
                   .get(50, MILLISECONDS));
     } catch (TimeoutException e) {
@@ -72,13 +70,21 @@ public final class EitherReads {
     }
   }
 
+  private static CompletableFuture<List<Message>> readFirstChannel(Subscription subscription) {
+    return subscription.readNext(RECEIVED.getCursor(ClientSupport.CHANNEL));
+  }
+
+  private static CompletableFuture<List<Message>> readOtherChannel(Subscription subscription) {
+    return subscription.readNext(RECEIVED.getCursor(OTHER_CHANNEL));
+  }
+
   /** Takes as long as a slow database write. */
   private static void storeMessages(List<Message> messages) {
     RECEIVED.addAll(decodeMessages(messages));
     ClientSupport.sleepMillis(WORK_MILLIS);
   }
 
-  private static List<String> decodeMessages(List<Message> messages) {
-    return messages.stream().map(message -> message.channel() + "/" + message.offset()).toList();
+  private static List<Message> decodeMessages(List<Message> messages) {
+    return messages.stream().toList();
   }
 }

@@ -41,7 +41,7 @@ public final class IdlePolls {
         return decodeMessages(subscription.readNext().get(timeoutMicros, TimeUnit.MICROSECONDS));
       }
       return subscription
-          .readNext()
+          .readNext(Cursor.START)
           .thenApply(IdlePolls::decodeMessages)
           .get(timeoutMicros, TimeUnit.MICROSECONDS);
     } catch (TimeoutException e) {

@@ -12,13 +12,13 @@ public final class InterruptingCallback {
       Thread mainThread = Thread.currentThread();
       CompletableFuture<String> outcome =
           subscription
-              .readNext()
+              .readNext(Cursor.START)
               .thenCompose(
                   messages -> {
                     if (!ClientSupport.IS_CONTROL && Thread.currentThread() != mainThread) {
                       Thread.currentThread().interrupt();
                     }
-                    return subscription.readNext();
+                    return subscription.readNext(messages.get(messages.size() - 1).cursor());
                   })
               .handle((messages, failure) -> failure == null ? "completed" : failure.toString());
       ClientSupport.pollCondition(outcome::isDone, 20);

@@ -7,7 +7,6 @@ import io.balticrelay.node.Subscription;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeoutException;
 
 /**
@@ -21,67 +20,68 @@ public final class PollingReads {
     try (BalticNode node = ClientSupport.createBuilder(arguments).start()) {
       for (String pattern; (pattern = ClientSupport.readCommand()) != null; ) {
         node.followChannel(pattern).join();
-        List<Long> sequences = new CopyOnWriteArrayList<>();
+        ProcessedMessages processed = new ProcessedMessages();
         try (Subscription subscription = node.subscribe(pattern, Cursor.START)) {
           for (int index = 0; index < POST_COUNT; index++) {
             for (int pollCount = 0; pollCount < 2 && !ClientSupport.IS_CONTROL; pollCount++) {
-              pollMessages(pattern, subscription, sequences, 100);
+              pollMessages(pattern, subscription, processed, 100);
             }
             node.postMessage(pattern, new byte[1]).saved().join();
             ClientSupport.sleepMillis(300);
-            pollMessages(pattern, subscription, sequences, 2_000);
+            pollMessages(pattern, subscription, processed, 2_000);
           }
         }
-        ClientSupport.printValue("sequences", sequences);
+        ClientSupport.printValue("sequences", processed.listNumbers(Message::sequence));
       }
     }
   }
 
   private static void pollMessages(
-      String pattern, Subscription subscription, List<Long> sequences, int timeoutMillis)
+      String pattern, Subscription subscription, ProcessedMessages processed, int timeoutMillis)
       throws Exception {
+    Cursor cursor = processed.getCursor(pattern);
     try {
       switch (pattern) {
         case "consumer-get" ->
             subscription
-                .readNext()
-                .thenAccept(messages -> sequences.addAll(decodeMessages(messages)))
+                .readNext(cursor)
+                .thenAccept(messages -> processed.addAll(decodeMessages(messages)))
                 .get(timeoutMillis, MILLISECONDS);
         case "consumer-chain-timeout" ->
             subscription
-                .readNext()
-                .thenAccept(messages -> sequences.addAll(decodeMessages(messages)))
+                .readNext(cursor)
+                .thenAccept(messages -> processed.addAll(decodeMessages(messages)))
                 .exceptionally(failure -> null)
                 .orTimeout(timeoutMillis, MILLISECONDS)
                 .join();
         case "accept-either" ->
             subscription
-                .readNext()
+                .readNext(cursor)
                 .acceptEither(
                     new CompletableFuture<>(),
-                    messages -> sequences.addAll(decodeMessages(messages)))
+                    messages -> processed.addAll(decodeMessages(messages)))
                 .get(timeoutMillis, MILLISECONDS);
         case "when-complete" ->
             subscription
-                .readNext()
-                .whenComplete((messages, failure) -> sequences.addAll(decodeMessages(messages)))
+                .readNext(cursor)
+                .whenComplete((messages, failure) -> processed.addAll(decodeMessages(messages)))
                 .get(timeoutMillis, MILLISECONDS);
         case "composed-function" ->
-            sequences.addAll(
+            processed.addAll(
                 CompletableFuture.completedFuture(subscription)
-                    .thenCompose(Subscription::readNext)
+                    .thenCompose(source -> source.readNext(cursor))
                     .thenApply(PollingReads::decodeMessages)
                     .get(timeoutMillis, MILLISECONDS));
         case "either-argument" ->
-            sequences.addAll(
+            processed.addAll(
                 new CompletableFuture<List<Message>>()
-                    .applyToEither(subscription.readNext(), PollingReads::decodeMessages)
+                    .applyToEither(subscription.readNext(cursor), PollingReads::decodeMessages)
                     .get(timeoutMillis, MILLISECONDS));
         case "all-of-stage" -> {
-          CompletableFuture<List<Long>> stage =
-              subscription.readNext().thenApply(PollingReads::decodeMessages);
+          CompletableFuture<List<Message>> stage =
+              subscription.readNext(cursor).thenApply(PollingReads::decodeMessages);
           CompletableFuture.allOf(stage).get(timeoutMillis, MILLISECONDS);
-          sequences.addAll(stage.join());
+          processed.addAll(stage.join());
         }
         default -> throw new IllegalArgumentException("unknown pattern " + pattern);
       }
@@ -94,7 +94,7 @@ public final class PollingReads {
     }
   }
 
-  private static List<Long> decodeMessages(List<Message> messages) {
-    return messages.stream().map(Message::sequence).toList();
+  private static List<Message> decodeMessages(List<Message> messages) {
+    return messages.stream().toList();
   }
 }

@@ -2,6 +2,7 @@ import io.balticrelay.node.BalticNode;
 import io.balticrelay.node.Cursor;
 import io.balticrelay.node.Subscription;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 
@@ -12,7 +13,7 @@ public final class ReadAfterTimeout {
         Subscription subscription = node.subscribe(ClientSupport.CHANNEL, Cursor.START)) {
       ClientSupport.waitUntilCaughtUp(node);
       boolean usesAnyOf = arguments[2].equals("anyOf");
-      CompletableFuture<?> read = subscription.readNext();
+      CompletableFuture<?> read = subscription.readNext(Cursor.START);
       CompletableFuture<Void> shutdown = new CompletableFuture<>();
       try {
         (usesAnyOf ? CompletableFuture.anyOf(read, shutdown) : read).get(1, TimeUnit.SECONDS);
@@ -29,7 +30,23 @@ public final class ReadAfterTimeout {
       ClientSupport.printValue(
           "outcome",
           ClientSupport.awaitOutcome(
-              usesAnyOf ? subscription.readNext() : subscription.readAvailable(), 5));
+              usesAnyOf ? subscription.readNext(Cursor.START) : readAvailable(subscription), 5));
     }
+  }
+
+  /** Reads with a cursor, and then repeats the scenario with the blocking reads. */
+  private static CompletableFuture<?> readAvailable(Subscription subscription) {
+    return subscription
+        .readAvailable(Cursor.START)
+        .thenRunAsync(
+            () -> {
+              try {
+                subscription.readNext().get(1, TimeUnit.SECONDS);
+              } catch (TimeoutException e) {
+                subscription.readAvailable().join();
+              } catch (InterruptedException | ExecutionException e) {
+                throw new IllegalStateException(e);
+              }
+            });
   }
 }

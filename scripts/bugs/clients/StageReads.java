@@ -7,7 +7,6 @@ import io.balticrelay.node.Subscription;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
@@ -22,7 +21,7 @@ public final class StageReads {
   private static final int TIMEOUT_MILLIS = ClientSupport.IS_CONTROL ? 600_000 : 200;
   private static final int WORK_MILLIS = 80;
 
-  private final List<Long> receivedOffsets = new CopyOnWriteArrayList<>();
+  private final ProcessedMessages processed = new ProcessedMessages();
   private final Executor executor = Executors.newSingleThreadExecutor();
   private final String caseName;
   private final Subscription subscription;
@@ -42,7 +41,9 @@ public final class StageReads {
     readers.forEach(reader -> new Thread(reader::readMessages).start());
     ClientSupport.printValue("ready", true);
     ClientSupport.readCommand();
-    readers.forEach(reader -> ClientSupport.printValue(reader.caseName, reader.receivedOffsets));
+    for (StageReads reader : readers) {
+      ClientSupport.printValue(reader.caseName, reader.processed.listNumbers(Message::offset));
+    }
     System.exit(0);
   }
 
@@ -63,7 +64,7 @@ public final class StageReads {
 
   @SuppressWarnings("unchecked")
   private void readBatch() throws InterruptedException, ExecutionException, TimeoutException {
-    CompletableFuture<List<Message>> read = subscription.readNext();
+    CompletableFuture<List<Message>> read = readUnprocessed();
     switch (caseName) {
       case "apply" -> storeResult(read.thenApply(StageReads::decodeMessages));
       case "applyAsync" -> {
@@ -83,20 +84,27 @@ public final class StageReads {
       case "completeOnTimeout" ->
           read.thenApply(StageReads::decodeMessagesSlowly)
               .completeOnTimeout(List.of(), TIMEOUT_MILLIS, MILLISECONDS)
-              .thenAccept(receivedOffsets::addAll)
+              .thenAccept(processed::addAll)
               .get();
-      case "consumerTimeout" ->
-          read.thenApply(StageReads::decodeMessages)
-              .thenAccept(this::storeOffsetsSlowly)
-              .orTimeout(TIMEOUT_MILLIS, MILLISECONDS)
-              .get();
+      case "consumerTimeout" -> {
+        // A timeout does not stop a running consumer, so the next read must wait for its cursor.
+        CompletableFuture<Void> stored =
+            read.thenApply(StageReads::decodeMessages).thenAccept(this::storeMessagesSlowly);
+        try {
+          stored.copy().orTimeout(TIMEOUT_MILLIS, MILLISECONDS).get();
+        } finally {
+          if (!read.cancel(false)) {
+            stored.get();
+          }
+        }
+      }
       case "anyOfAfterTimeout" -> {
         try {
           storeResult(read.thenApply(StageReads::decodeMessages));
         } catch (TimeoutException e) {
           Object batch =
-              CompletableFuture.anyOf(subscription.readNext(), new CompletableFuture<>()).get();
-          receivedOffsets.addAll(decodeMessages((List<Message>) batch));
+              CompletableFuture.anyOf(readUnprocessed(), new CompletableFuture<>()).get();
+          processed.addAll(decodeMessages((List<Message>) batch));
         }
       }
       case "composeOnExecutor" ->
@@ -109,26 +117,26 @@ public final class StageReads {
         (ClientSupport.IS_CONTROL ? stored : stored.runAfterEither(shutdown, () -> {})).get();
       }
       case "applyThenComplete" -> {
-        CompletableFuture<List<Long>> stage = read.thenApply(StageReads::decodeMessages);
+        CompletableFuture<List<Message>> stage = read.thenApply(StageReads::decodeMessages);
         try {
           storeResult(stage);
         } catch (TimeoutException e) {
           CountDownLatch storedLatch = new CountDownLatch(1);
           stage.whenComplete(
-              (offsets, failure) -> {
-                receivedOffsets.addAll(offsets);
+              (decoded, failure) -> {
+                processed.addAll(decoded);
                 storedLatch.countDown();
               });
           storedLatch.await();
         }
       }
       case "stageInAnyOf" -> {
-        CompletableFuture<List<Long>> stage = read.thenApply(StageReads::decodeMessages);
+        CompletableFuture<List<Message>> stage = read.thenApply(StageReads::decodeMessages);
         try {
           storeResult(stage);
         } catch (TimeoutException e) {
-          Object offsets = CompletableFuture.anyOf(new CompletableFuture<>(), stage).get();
-          receivedOffsets.addAll((List<Long>) offsets);
+          Object decoded = CompletableFuture.anyOf(new CompletableFuture<>(), stage).get();
+          processed.addAll((List<Message>) decoded);
         }
       }
       case "polledLoop" -> {
@@ -149,41 +157,45 @@ public final class StageReads {
     }
   }
 
-  private void storeResult(CompletableFuture<List<Long>> stage)
+  private CompletableFuture<List<Message>> readUnprocessed() {
+    return subscription.readNext(processed.getCursor(ClientSupport.CHANNEL));
+  }
+
+  private void storeResult(CompletableFuture<List<Message>> stage)
       throws InterruptedException, ExecutionException, TimeoutException {
-    receivedOffsets.addAll(stage.get(TIMEOUT_MILLIS, MILLISECONDS));
+    processed.addAll(stage.get(TIMEOUT_MILLIS, MILLISECONDS));
   }
 
   private CompletableFuture<Void> storeMessagesAsync(List<Message> messages) {
-    List<Long> offsets = decodeMessages(messages);
-    return CompletableFuture.runAsync(() -> storeOffsetsSlowly(offsets), executor);
+    List<Message> decoded = decodeMessages(messages);
+    return CompletableFuture.runAsync(() -> storeMessagesSlowly(decoded), executor);
   }
 
   private CompletableFuture<Void> runReadLoop(CompletableFuture<List<Message>> read) {
     return read.thenCompose(
         batch ->
-            CompletableFuture.runAsync(() -> storeOffsetsSlowly(decodeMessages(batch)), executor)
-                .thenCompose(unused -> runReadLoop(subscription.readNext())));
+            CompletableFuture.runAsync(() -> storeMessagesSlowly(decodeMessages(batch)), executor)
+                .thenCompose(unused -> runReadLoop(readUnprocessed())));
   }
 
-  private void storeOffsetsSlowly(List<Long> offsets) {
+  private void storeMessagesSlowly(List<Message> decoded) {
     ClientSupport.sleepMillis(WORK_MILLIS);
-    receivedOffsets.addAll(offsets);
+    processed.addAll(decoded);
   }
 
-  private static void logFailure(List<Long> offsets, Throwable failure) {
+  private static void logFailure(List<Message> decoded, Throwable failure) {
     if (failure != null) {
       failure.printStackTrace();
     }
   }
 
-  private static List<Long> decodeMessagesSlowly(List<Message> messages) {
-    List<Long> offsets = decodeMessages(messages);
+  private static List<Message> decodeMessagesSlowly(List<Message> messages) {
+    List<Message> decoded = decodeMessages(messages);
     ClientSupport.sleepMillis(WORK_MILLIS);
-    return offsets;
+    return decoded;
   }
 
-  private static List<Long> decodeMessages(List<Message> messages) {
-    return messages.stream().map(Message::offset).toList();
+  private static List<Message> decodeMessages(List<Message> messages) {
+    return messages.stream().toList();
   }
 }
