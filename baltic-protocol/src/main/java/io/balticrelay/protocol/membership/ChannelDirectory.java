@@ -57,6 +57,9 @@ final class ChannelDirectory {
   private int archivedChannelCount;
   private long nextSweepMillis;
 
+  /** When the last dropped registration would expire. */
+  private long fullUntilMillis = Long.MIN_VALUE;
+
   ChannelDirectory(
       ChannelId scope,
       LocalMember self,
@@ -93,7 +96,7 @@ final class ChannelDirectory {
     }
     return answeredChannels.isEmpty()
         ? null
-        : new SearchReply(scope, path, false, false, answeredChannels, entries, List.of());
+        : new SearchReply(scope, path, false, false, false, answeredChannels, entries, List.of());
   }
 
   private void forwardSearch(Search search) {
@@ -145,10 +148,12 @@ final class ChannelDirectory {
     if (channels.isEmpty() && search.archive().id() == Search.Archive.NO_ID) {
       return null;
     }
+    boolean isFull = self.getTimeMillis() < fullUntilMillis;
     return new SearchReply(
         scope,
         path,
-        election.isStable(scope, getConclusiveMillis()),
+        !isFull && election.isStable(scope, getConclusiveMillis()),
+        isFull,
         !hasArchive,
         channels,
         entries,
@@ -169,9 +174,10 @@ final class ChannelDirectory {
   }
 
   /**
-   * Counts only the laptops with the version of {@code origin}; an unknown version matches all. The
-   * longest version always needs three. A shorter one is either a prefix or has diverged, which
-   * only a comparison can tell, so its archivers are told until a laptop has copied it.
+   * Counts only the laptops with the version of {@code origin}; an unknown version matches no
+   * other. The longest version always needs three. A shorter one is either a prefix or has
+   * diverged, which only a comparison can tell, so its archivers are told until a laptop has copied
+   * it.
    */
   private boolean isScarce(ChannelId channel, MemberId origin) {
     long nowMillis = self.getTimeMillis();
@@ -181,6 +187,9 @@ final class ChannelDirectory {
     }
     ArchiveVersion expected =
         Objects.requireNonNull(archivesByMember.get(origin)).versions().get(channel);
+    if (expected == null) {
+      return true;
+    }
     MemberId firstArchiver = null;
     MemberId firstUncopiedArchiver = null;
     boolean isLongest = true;
@@ -188,9 +197,9 @@ final class ChannelDirectory {
     for (MemberId member : archiversByChannel.getOrDefault(getArchiveKey(channel), Set.of())) {
       Archive archive = Objects.requireNonNull(archivesByMember.get(member));
       ArchiveVersion version = archive.versions().get(channel);
-      if (archive.expiryMillis() <= nowMillis) {
+      if (archive.expiryMillis() <= nowMillis || version == null) {
         continue;
-      } else if (expected != null && version != null && version.hash() != expected.hash()) {
+      } else if (version.hash() != expected.hash()) {
         isLongest &= version.messageCount() <= expected.messageCount();
         if (!isLongest && expected.isCopied()) {
           return false;
@@ -203,7 +212,7 @@ final class ChannelDirectory {
       if (firstArchiver == null) {
         firstArchiver = member;
       }
-      if (firstUncopiedArchiver == null && version != null && !version.isCopied()) {
+      if (firstUncopiedArchiver == null && !version.isCopied()) {
         firstUncopiedArchiver = member;
       }
     }
@@ -247,6 +256,8 @@ final class ChannelDirectory {
         new Component(query.root(), route, self.getTimeMillis() + ENTRY_LIFETIME_MILLIS));
     if (componentsByChannel.size() < MAX_ENTRY_COUNT) {
       componentsByChannel.put(query.channel(), components);
+    } else if (!componentsByChannel.containsKey(query.channel())) {
+      fullUntilMillis = self.getTimeMillis() + ENTRY_LIFETIME_MILLIS;
     }
     return self.pickSample(entries, MAX_REPLY_ENTRY_COUNT);
   }
@@ -260,19 +271,15 @@ final class ChannelDirectory {
     Archive previous = archivesByMember.get(member);
     List<ChannelId> channels = archive.channels();
     Map<ChannelId, ArchiveVersion> versions = new HashMap<>();
-    for (ArchiveVersion version : archive.versions()) {
-      if (versions.size() < channels.size()) {
-        versions.put(version.channel(), version);
-      }
-    }
     if (previous != null && previous.id() == archive.id()) {
-      versions = channels.size() == previous.channels().size() ? versions : previous.versions();
+      versions = previous.versions();
       channels = previous.channels();
     } else if (channels.isEmpty()) {
       return false;
     } else {
       removeArchive(member);
       if (archivedChannelCount + channels.size() > MAX_ENTRY_COUNT) {
+        fullUntilMillis = self.getTimeMillis() + ENTRY_LIFETIME_MILLIS;
         return true;
       }
       archivedChannelCount += channels.size();
@@ -281,6 +288,11 @@ final class ChannelDirectory {
               archiversByChannel
                   .computeIfAbsent(getArchiveKey(channel), unused -> new LinkedHashSet<>(2))
                   .add(member));
+    }
+    for (ArchiveVersion version : archive.versions()) {
+      if (versions.size() < channels.size() || versions.containsKey(version.channel())) {
+        versions.put(version.channel(), version);
+      }
     }
     archivesByMember.put(
         member,

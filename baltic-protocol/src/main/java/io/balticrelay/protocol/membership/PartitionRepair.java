@@ -30,6 +30,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -99,6 +100,9 @@ final class PartitionRepair {
     /** Whether the directory has said that it knows nobody else who can be reached. */
     boolean isConcluded;
 
+    /** Whether the directory's last reply said that it has dropped registrations. */
+    boolean isDirectoryFull;
+
     void restart() {
       dueMillis = 0;
       attemptCount = 0;
@@ -123,6 +127,12 @@ final class PartitionRepair {
     Discovery(long nowMillis) {
       startMillis = nowMillis;
       confirmedMillis = nowMillis;
+    }
+
+    /** Returns whether a directory is full, and the other one has not concluded in its stead. */
+    boolean isBlockedByFullDirectory() {
+      return registrations.stream().anyMatch(each -> each.isDirectoryFull)
+          && registrations.stream().noneMatch(each -> each.isConcluded);
     }
 
     void restart(long nowMillis) {
@@ -195,9 +205,7 @@ final class PartitionRepair {
   }
 
   void setArchiveVersions(List<ArchiveVersion> versions) {
-    int versionCount = Math.min(versions.size(), Search.Archive.MAX_VERSION_COUNT);
-    archive =
-        new Search.Archive(archive.id(), archive.channels(), versions.subList(0, versionCount));
+    archive = new Search.Archive(archive.id(), archive.channels(), versions);
   }
 
   List<ChannelId> takeScarceArchives() {
@@ -411,7 +419,9 @@ final class PartitionRepair {
           }
           discovery.isOverdue = nowMillis - discovery.confirmedMillis > MAX_UNCONFIRMED_MILLIS;
           discovery.isComplete &= !discovery.isOverdue;
-          if (nowMillis - discovery.startMillis > MAX_DISCOVERY_MILLIS) {
+          if (nowMillis - discovery.startMillis > MAX_DISCOVERY_MILLIS
+              && !discovery.isComplete
+              && !discovery.isBlockedByFullDirectory()) {
             completeDiscovery(channel);
           }
           if (hasLink
@@ -481,7 +491,11 @@ final class PartitionRepair {
     private final Registration archiveRegistration = new Registration();
     private final Set<ChannelId> withdrawnChannels = new LinkedHashSet<>();
     private boolean needsArchivedChannels;
+
+    /** The versions in the unanswered registration. Its retries repeat them. */
     private List<ArchiveVersion> sentVersions = List.of();
+
+    private final Map<ChannelId, ArchiveVersion> registeredVersions = new HashMap<>();
 
     /** The retries of many channels share frames, which a congested member could not afford. */
     private long nextRetryMillis;
@@ -498,6 +512,14 @@ final class PartitionRepair {
     void restartArchive() {
       archiveRegistration.restart();
       needsArchivedChannels = true;
+      registeredVersions.clear();
+    }
+
+    private List<ArchiveVersion> listUnregisteredVersions() {
+      return archive.versions().stream()
+          .filter(version -> !version.equals(registeredVersions.get(version.channel())))
+          .limit(Search.Archive.MAX_VERSION_COUNT)
+          .collect(Collectors.toList());
     }
 
     void withdrawChannel(ChannelId channel, Discovery discovery) {
@@ -549,15 +571,18 @@ final class PartitionRepair {
         int attemptCount = archiveRegistration.attemptCount++;
         archiveRegistration.dueMillis =
             nowMillis + RETRY_BACKOFF.getDelayMillis(attemptCount + 1, self.getRandom());
-        needsArchivedChannels |= !sentVersions.equals(archive.versions());
-        sentVersions = archive.versions();
+        if (attemptCount == 0) {
+          sentVersions = listUnregisteredVersions();
+        }
         List<ChannelId> channels =
             needsArchivedChannels
                 ? self.pickSample(archive.channels(), Search.Archive.MAX_CHANNEL_COUNT)
                 : List.of();
-        List<ArchiveVersion> versions = needsArchivedChannels ? sentVersions : List.of();
         sendSearch(
-            List.of(), false, attemptCount, new Search.Archive(archive.id(), channels, versions));
+            List.of(),
+            false,
+            attemptCount,
+            new Search.Archive(archive.id(), channels, sentVersions));
       } else if (!withdrawnChannels.isEmpty()) {
         sendSearch(List.of(), false, 0, Search.Archive.NONE);
       }
@@ -605,9 +630,17 @@ final class PartitionRepair {
       long retryMillis = nowMillis + RETRY_BACKOFF.getDelayMillis(0, self.getRandom());
       if (reply.channels().isEmpty() && archiveRegistration.attemptCount > 0) {
         needsArchivedChannels = reply.needsArchivedChannels();
-        scarceArchives.addAll(reply.scarceArchives());
+        sentVersions.forEach(version -> registeredVersions.put(version.channel(), version));
+        if (needsArchivedChannels) {
+          registeredVersions.clear();
+        }
+        boolean isRegistered = !needsArchivedChannels && listUnregisteredVersions().isEmpty();
+        if (isRegistered) {
+          scarceArchives.addAll(reply.scarceArchives());
+        }
         archiveRegistration.attemptCount = 0;
-        archiveRegistration.dueMillis = needsArchivedChannels ? retryMillis : refreshMillis;
+        archiveRegistration.dueMillis =
+            isRegistered || reply.isFull() ? refreshMillis : retryMillis;
       }
       for (ChannelId channel : reply.channels()) {
         Discovery discovery = discoveries.get(channel);
@@ -630,12 +663,16 @@ final class PartitionRepair {
           }
         }
         Registration registration = getRegistration(discovery);
+        registration.isDirectoryFull = reply.isFull();
         registration.isConcluded =
             reply.isConclusive() && (outcome == Outcome.LINKED || outcome == Outcome.UNREACHABLE);
         if (outcome == Outcome.LINKED || outcome == Outcome.VISITED) {
           discovery.confirmedMillis = reply.isConclusive() ? nowMillis : discovery.confirmedMillis;
           registration.attemptCount = 0;
-          registration.dueMillis = registration.isConcluded ? refreshMillis : retryMillis;
+          registration.dueMillis =
+              registration.isConcluded || (reply.isFull() && outcome == Outcome.LINKED)
+                  ? refreshMillis
+                  : retryMillis;
         }
         if (discovery.registrations.stream().allMatch(each -> each.isConcluded)) {
           completeDiscovery(channel);

@@ -49,7 +49,7 @@ public record Search(
    * @param id new whenever the channels change or the origin reconnects; {@link #NO_ID} without
    *     logs
    * @param channels empty if the directory should have them under {@code id}
-   * @param versions those of {@code channels} that are known; earlier releases omit them
+   * @param versions the versions that the directory lacks under {@code id}, or a part of them
    */
   record Archive(long id, List<ChannelId> channels, List<ArchiveVersion> versions) {
     static final long NO_ID = 0;

@@ -16,6 +16,8 @@ import java.util.List;
  * @param path from the search's origin to the replier, both included
  * @param isConclusive whether the replier is a directory with which all others have had time to
  *     register
+ * @param isFull whether the directory may lack a registration because it had no capacity. Such a
+ *     reply is not conclusive.
  * @param needsArchivedChannels whether the directory lacks the channels of the origin's archive id
  * @param channels the channels of the answered queries
  * @param scarceArchives some of the origin's archives that no online member carries, and that fewer
@@ -25,6 +27,7 @@ public record SearchReply(
     ChannelId directory,
     List<MemberId> path,
     boolean isConclusive,
+    boolean isFull,
     boolean needsArchivedChannels,
     List<ChannelId> channels,
     List<Entry> entries,
@@ -60,6 +63,7 @@ public record SearchReply(
         new ChannelId(fields.getDirectory()),
         Paths.decodePath(fields.getPath()),
         fields.getIsConclusive(),
+        fields.getIsFull(),
         fields.getNeedsArchivedChannels(),
         WireReader.decodePacked(fields.getChannels(), Search.MAX_QUERY_COUNT, ChannelId::readFrom),
         entries,
@@ -79,6 +83,7 @@ public record SearchReply(
             .setDirectory(directory.value())
             .setPath(Paths.encodePath(path))
             .setIsConclusive(isConclusive)
+            .setIsFull(isFull)
             .setNeedsArchivedChannels(needsArchivedChannels)
             .setScarceArchives(WireWriter.encodePacked(scarceArchives, ChannelId::writeTo))
             .setChannels(WireWriter.encodePacked(channels, ChannelId::writeTo));
