@@ -133,7 +133,7 @@ final class RosterFiles implements AutoCloseable {
   synchronized void renameUnreadableFile(ChannelId id, long wallTimeMillis) {
     Path target = directory.resolve(id + ".unreadable-" + wallTimeMillis);
     try {
-      Files.move(getFile(id), target);
+      DurableFiles.renameFile(getFile(id), target);
     } catch (IOException e) {
       throw new StoreException("cannot rename " + getFile(id) + ": " + e, false, e);
     }

@@ -13,6 +13,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryStream;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.OpenOption;
@@ -35,7 +36,17 @@ class Disk {
   private static final long MIN_FREE_BYTES = 1 << 20;
 
   /** The pauses between the attempts double, and add up to one second. */
-  private static final int MAX_MOVE_ATTEMPT_COUNT = 10;
+  private static final int MAX_ATTEMPT_COUNT = 10;
+
+  private final boolean isWindows;
+
+  Disk() {
+    this(File.separator.equals("\\"));
+  }
+
+  Disk(boolean isWindows) {
+    this.isWindows = isWindows;
+  }
 
   FileChannel openFile(Path path, OpenOption... options) throws IOException {
     return FileChannel.open(path, options);
@@ -43,7 +54,7 @@ class Disk {
 
   /** Makes a directory's entries durable. Windows has no such operation. */
   final void syncDirectory(Path directory) throws IOException {
-    if (!File.separator.equals("\\")) {
+    if (!isWindows) {
       try (FileChannel channel = openFile(directory, StandardOpenOption.READ)) {
         channel.force(true);
       }
@@ -79,22 +90,58 @@ class Disk {
 
   /** Renames the file of {@link #writeReplacement} to {@code path}, durably. */
   final void installReplacement(Path path) throws IOException {
+    try {
+      renameFile(getTemporaryPath(path), path);
+    } catch (IOException e) {
+      Files.deleteIfExists(getTemporaryPath(path));
+      throw e;
+    }
+  }
+
+  /** Atomically and durably renames a file, or a directory that has only files. */
+  final void renameFile(Path source, Path target) throws IOException {
+    retryWhileInUse(() -> moveFile(source, target));
+    if (!isWindows) {
+      syncDirectory(getParent(target));
+    } else if (Files.isDirectory(target)) {
+      for (String name : listFileNames(target)) {
+        syncMetadata(target.resolve(name));
+      }
+    } else {
+      syncMetadata(target);
+    }
+  }
+
+  /** The JDK renames without MOVEFILE_WRITE_THROUGH, so the file is flushed under its new name. */
+  private void syncMetadata(Path file) throws IOException {
+    retryWhileInUse(
+        () -> {
+          try (FileChannel channel = openFile(file, StandardOpenOption.WRITE)) {
+            channel.force(true);
+          }
+        });
+  }
+
+  /** Windows refuses while another program, such as a virus scanner, has the file open. */
+  private void retryWhileInUse(FileOperation operation) throws IOException {
     for (int attemptCount = 1; ; attemptCount++) {
       try {
-        moveFile(getTemporaryPath(path), path);
-        break;
-      } catch (IOException e) {
-        // Windows refuses while another program, such as a virus scanner, has the file open.
-        if (!(e instanceof AccessDeniedException) || attemptCount == MAX_MOVE_ATTEMPT_COUNT) {
-          Files.deleteIfExists(getTemporaryPath(path));
+        operation.run();
+        return;
+      } catch (FileSystemException e) {
+        // The JDK has no subclass for ERROR_SHARING_VIOLATION.
+        boolean mayBeInUse =
+            e instanceof AccessDeniedException
+                || (isWindows && e.getClass() == FileSystemException.class);
+        if (!mayBeInUse || attemptCount == MAX_ATTEMPT_COUNT) {
           throw e;
         }
         LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(1L << attemptCount));
       }
     }
-    syncDirectory(getParent(path));
   }
 
+  /** Not durable. Only {@link #renameFile} calls it. */
   void moveFile(Path source, Path target) throws IOException {
     Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
   }
@@ -190,6 +237,10 @@ class Disk {
             + (isDiskFull ? "the disk is full" : cause),
         isDiskFull,
         cause);
+  }
+
+  private interface FileOperation {
+    void run() throws IOException;
   }
 
   /** Emits the blocks of a file. */

@@ -16,6 +16,11 @@ public final class DurableFiles {
     return Disk.readFileBytes(file);
   }
 
+  /** Atomically and durably renames a file, or a directory that has only files. */
+  public static void renameFile(Path source, Path target) throws IOException {
+    new Disk().renameFile(source, target.toAbsolutePath());
+  }
+
   /**
    * Makes {@code file} and its directory entry durable.
    *

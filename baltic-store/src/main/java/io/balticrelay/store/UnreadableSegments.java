@@ -46,10 +46,12 @@ final class UnreadableSegments {
 
   private static void moveFile(StoreContext context, Path source, Path target) throws IOException {
     context.lock().requireIntactStore();
-    context.disk().moveFile(source, target);
-    context.files().evictFiles(source);
-    context.files().evictFiles(target);
-    context.disk().syncDirectory(Disk.getParent(target));
+    try {
+      context.disk().renameFile(source, target);
+    } finally {
+      context.files().evictFiles(source);
+      context.files().evictFiles(target);
+    }
   }
 
   static boolean isReadable(FileCache files, Path path) {

@@ -54,7 +54,7 @@ final class UnreadableStates {
               : Identifiers.parseHex(names.last().substring(FILE_PREFIX.length())) + 1;
       String name = FILE_PREFIX + Identifiers.formatHex(number);
       context.lock().requireIntactStore();
-      context.disk().moveFile(directory.resolve(StateMap.FILE_NAME), directory.resolve(name));
+      context.disk().renameFile(directory.resolve(StateMap.FILE_NAME), directory.resolve(name));
       context.reportFailure(
           "read the state, which is therefore kept as " + name + ",", directory, e);
       state = StateMap.openChannelState(context, channel);

@@ -10,7 +10,6 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayDeque;
@@ -55,13 +54,17 @@ final class SecretDirectory {
       }
       if (exists) {
         moveFiles(staging, linesByFileName.keySet(), createdPaths);
+        syncDirectory(directory);
       } else {
         syncDirectory(staging);
-        Files.move(staging, directory, StandardCopyOption.ATOMIC_MOVE);
-        createdPaths.push(directory);
-        linesByFileName.keySet().forEach(name -> createdPaths.push(directory.resolve(name)));
+        try {
+          renamePath(staging, directory, createdPaths);
+        } finally {
+          if (createdPaths.contains(directory)) {
+            linesByFileName.keySet().forEach(name -> createdPaths.push(directory.resolve(name)));
+          }
+        }
       }
-      syncDirectory(parent);
     } catch (IOException | RuntimeException e) {
       for (Path path : createdPaths) {
         try {
@@ -85,10 +88,21 @@ final class SecretDirectory {
     List<String> names = new ArrayList<>(fileNames);
     names.sort(Comparator.comparing(name -> name.endsWith(".key")));
     for (String name : names) {
-      syncDirectory(directory);
-      createdPaths.push(Files.move(staging.resolve(name), directory.resolve(name)));
+      renamePath(staging.resolve(name), directory.resolve(name), createdPaths);
     }
     Files.delete(staging);
+  }
+
+  /** Adds {@code target} to {@code createdPaths} also if only the sync after the rename fails. */
+  private static void renamePath(Path source, Path target, Deque<Path> createdPaths)
+      throws IOException {
+    try {
+      DurableFiles.renameFile(source, target);
+    } finally {
+      if (Files.notExists(source)) {
+        createdPaths.push(target);
+      }
+    }
   }
 
   /** Throws {@link IllegalArgumentException} unless the directory is absent or empty. */
