@@ -27,3 +27,5 @@ laptop has visited can cause three replicas for an hour. With only `since` follo
 forwards, and those beyond 2,048 on one device. Nothing is copied automatically under retention. `retire` relies on none of this.
 
 **Tests.** `CompleteCopyTest`, and the last three of `RetirementTest`.
+
+The open cases are superseded by [what counts as a copy](what-counts-as-a-copy.md).

@@ -21,3 +21,5 @@ These options were rejected by reading, and not built:
 | The copy inherits its source's holding time | One peer could shorten another's period. |
 | Recruit while the newest message is unexpired | It closes the open case, but gives expired messages another period. Archives that prune at different segment boundaries also differ in version, so the longest would recruit one laptop after another. |
 | The archive reports its expired prefix as a pruned floor | By holding time, a copy of a copy still passes old messages on. By clock, a slow author's messages get floors that outvote their holders. |
+
+The open cases are superseded by [what counts as a copy](what-counts-as-a-copy.md).

@@ -15,3 +15,5 @@
 
 The tester of this fix, a model, showed one remaining case on real processes: newer posts that a paused device lacks offset the pruned ones in the
 count, and `retire` loses the old posts. `operator/retire_paused_counts_pruned_holders` is an expected failure. Comparing floors instead of counts was not tried.
+
+The open cases are superseded by [what counts as a copy](what-counts-as-a-copy.md).

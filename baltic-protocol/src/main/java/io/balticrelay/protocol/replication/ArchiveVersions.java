@@ -4,9 +4,16 @@ import io.balticrelay.protocol.channel.NodeContext;
 import io.balticrelay.protocol.context.StoredValue;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.Identifiers;
+import io.balticrelay.protocol.message.FeedFloor;
+import io.balticrelay.protocol.message.FeedPosition;
 import io.balticrelay.protocol.overlay.ArchiveVersion;
 import io.balticrelay.protocol.port.ChannelLog;
+import io.balticrelay.protocol.reconciliation.Statement;
+import io.balticrelay.protocol.reconciliation.StatementSet;
+import io.balticrelay.protocol.retention.RetentionPolicy;
+import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -18,10 +25,12 @@ final class ArchiveVersions {
   /** Keeps the value below the limit of 1 MiB. A later process opens the omitted logs again. */
   private static final int MAX_STORED_COUNT = 32_768;
 
+  private final NodeContext context;
   private final StoredValue storedValue;
   private final Map<ChannelId, ArchiveVersion> versions = new TreeMap<>();
 
   ArchiveVersions(NodeContext context) {
+    this.context = context;
     storedValue = new StoredValue(context, "archive-versions", this::writeTo);
     storedValue.readEntries(
         reader -> {
@@ -45,12 +54,56 @@ final class ArchiveVersions {
   /** An unchanged version keeps {@link ArchiveVersion#isCopied}. */
   void recordVersion(ChannelId channel, ChannelLog log, boolean isCopied) {
     // A log with floors has the same vector as a complete one, but fewer messages.
-    long hash = (log.getVectorHash() + Identifiers.mixBits(log.getMessageCount())) | 1;
+    long messageCount = countMessages(channel, log);
+    long hash = (log.getVectorHash() + Identifiers.mixBits(messageCount)) | 1;
     ArchiveVersion previous = versions.get(channel);
     if (previous == null || previous.hash() != hash || (isCopied && !previous.isCopied())) {
-      versions.put(channel, new ArchiveVersion(channel, hash, log.getMessageCount(), isCopied));
+      versions.put(channel, new ArchiveVersion(channel, hash, messageCount, isCopied));
       storedValue.markDirty();
     }
+  }
+
+  /** Under a policy, expired messages count as held, since devices prune at different times. */
+  private long countMessages(ChannelId channel, ChannelLog log) {
+    List<RetentionPolicy> policies = new ArrayList<>();
+    context.tryStoreOperation(
+        () -> {
+          RetentionPolicy policy = RetentionPolicy.findPolicy(new StatementSet(channel, context));
+          if (policy != null && policy.dayCount() > 0) {
+            policies.add(policy);
+          }
+        });
+    if (policies.isEmpty()) {
+      return log.getMessageCount();
+    }
+    long maxExpiredClock = findMaxExpiredClock(log, policies.get(0));
+    List<FeedPosition> ends = new ArrayList<>(log.getHeads());
+    ends.addAll(log.getFloorEnds().getItems(0, -1));
+    long messageCount = 0;
+    for (FeedPosition end : ends) {
+      messageCount += end.sequence();
+      for (FeedFloor floor : log.getFloors(end.author())) {
+        boolean isExpired = floor.isPruned() && floor.clock() <= maxExpiredClock;
+        if (!isExpired && !log.contains(floor.getPosition())) {
+          messageCount -= floor.sequence();
+        }
+      }
+    }
+    return Math.max(0, messageCount);
+  }
+
+  /** Every pruned message has expired, unless a policy shorter than {@code policy} has applied. */
+  private long findMaxExpiredClock(ChannelLog log, RetentionPolicy policy) {
+    byte[] proof = log.getRetentionProof();
+    RetentionPolicy shortest =
+        proof.length == 0
+            ? null
+            : RetentionPolicy.fromStatement(
+                WireReader.decodeValue(ByteBuffer.wrap(proof), Statement::readFrom));
+    return shortest != null && shortest.dayCount() >= policy.dayCount()
+        ? Long.MAX_VALUE
+        : context.getNetworkClock().correctTimestamp(context.getWallTimeMillis())
+            - policy.getPeriodMillis();
   }
 
   void removeChannel(ChannelId channel) {

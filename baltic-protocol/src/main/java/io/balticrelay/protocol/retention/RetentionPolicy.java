@@ -89,7 +89,7 @@ public record RetentionPolicy(long version, int dayCount) {
     return new Statement(KIND, 0, version, body, null, ByteString.copyFrom(signature));
   }
 
-  long getPeriodMillis() {
+  public long getPeriodMillis() {
     return dayCount * DAY_MILLIS;
   }
 }
