@@ -6,7 +6,6 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,14 +14,13 @@ import org.jspecify.annotations.Nullable;
  * strip those depending on the line's index in its request, and so on the timing of the input.
  */
 final class LineBatcher {
-  private static final byte[] BYTE_ORDER_MARK = "\uFEFF".getBytes(StandardCharsets.UTF_8);
+  private static final String BYTE_ORDER_MARK = "\uFEFF";
 
-  private final LineReader reader;
+  private final TextLineReader reader;
   private byte @Nullable [] heldLine;
-  private long lineCount;
 
   LineBatcher(InputStream input) {
-    reader = new LineReader(input);
+    reader = new TextLineReader(input);
   }
 
   /** Returns lines joined by line feeds, or no bytes at the end of the input. */
@@ -44,7 +42,11 @@ final class LineBatcher {
       }
       if (line.length > BalticNode.MAX_PAYLOAD_BYTES) {
         throw new IllegalArgumentException(
-            "line " + lineCount + " exceeds " + BalticNode.MAX_PAYLOAD_BYTES + " bytes");
+            "line "
+                + reader.getLineNumber()
+                + " exceeds "
+                + BalticNode.MAX_PAYLOAD_BYTES
+                + " bytes");
       }
       if (line.length > 0) {
         if (batchLineCount++ > 0) {
@@ -57,21 +59,14 @@ final class LineBatcher {
   }
 
   private byte @Nullable [] readLine() throws IOException {
-    byte[] line = reader.readLine();
+    String line = reader.readLine();
     if (line == null) {
       return null;
     }
-    lineCount++;
     int start = 0;
-    int end = line.length;
-    while (end > 0 && line[end - 1] == '\r') {
-      end--;
+    while (line.startsWith(BYTE_ORDER_MARK, start)) {
+      start++;
     }
-    int markLength = BYTE_ORDER_MARK.length;
-    while (start + markLength <= end
-        && Arrays.equals(line, start, start + markLength, BYTE_ORDER_MARK, 0, markLength)) {
-      start += markLength;
-    }
-    return Arrays.copyOfRange(line, start, end);
+    return line.substring(start).getBytes(StandardCharsets.UTF_8);
   }
 }

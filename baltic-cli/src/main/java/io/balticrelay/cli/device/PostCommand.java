@@ -52,7 +52,8 @@ public final class PostCommand implements Callable<Integer> {
 
   @Option(
       names = "--lines",
-      description = "Post each non-empty line of standard input, and wait for all.")
+      description =
+          "Post each non-empty line of standard input, and wait for all. The input is UTF-8, or UTF-16 with a byte-order mark; a line ends at LF, CRLF or CR, and is posted as UTF-8.")
   boolean postsLines;
 
   @Option(
