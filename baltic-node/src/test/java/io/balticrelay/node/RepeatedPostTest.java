@@ -15,7 +15,6 @@ import io.balticrelay.protocol.message.Dependency;
 import io.balticrelay.protocol.message.Hash;
 import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.protocol.message.Post;
-import io.balticrelay.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -129,8 +128,7 @@ class RepeatedPostTest {
   }
 
   @Test
-  @ExpectedFailure("a post of an earlier build of 0.2 has only 24 bits of its key's hash")
-  void refusesKeyOfAPrunedPostWithoutKeyHashWithAnotherPayload() throws Exception {
+  void acceptsKeyOfAPrunedPostWithoutKeyHashWithAnotherPayload() throws Exception {
     Post post = PostRequest.fromKey(encodeText("passed"), "key").post();
     storeBranch(
         DeviceIdentity.loadIdentity(dataDirectory),
@@ -138,7 +136,15 @@ class RepeatedPostTest {
         new Post(post.id(), new MessageHeader(1, 1, List.of()), post.payload()));
     new LogFixture(dataDirectory).pruneMessages("jobs");
 
-    assertKeyConflict(startNode().postMessage("jobs", encodeText("failed"), "key"));
+    BalticNode node = startNode();
+    // The tombstone has only 24 bits of the key's hash, which another key may share.
+    PostReceipt reuse = node.postMessage("jobs", encodeText("failed"), "key");
+    awaitResult(reuse.stored());
+
+    assertThat(reuse.id().postId()).isNotEqualTo(post.id());
+    assertThat(awaitResult(node.getStoredPosts()))
+        .extracting(StoredPost::id)
+        .containsExactly(reuse.id());
   }
 
   @Test

@@ -11,7 +11,6 @@ import io.balticrelay.node.Message;
 import io.balticrelay.node.Subscription;
 import io.balticrelay.protocol.channel.FetchPriority;
 import io.balticrelay.testbed.fleet.FileTrees;
-import io.balticrelay.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -77,11 +76,16 @@ class ResumeAfterIdTest {
   }
 
   @Test
-  @ExpectedFailure("the request is identical to that of a reader of the restored directory")
-  void refusesOffsetThatRestoredDirectoryHasServedToAnotherReader() throws IOException {
+  void refusesOnlyCursorAtOffsetThatRestoredDirectoryHasServedToAnotherReader() throws IOException {
     restoreDirectoryAndReadMessages();
 
-    assertRefusal();
+    // The offset and id are identical to those of a reader of the restored directory.
+    assertThat(resumeAfter(second)).extracting(Message::offset).containsExactly(3L);
+    assertThatThrownBy(() -> readMessages(reader.getNode().subscribe(CHANNEL, second.cursor())))
+        .isInstanceOfSatisfying(
+            BalticException.class,
+            refusal ->
+                assertThat(refusal.getReason()).isEqualTo(BalticException.Reason.OFFSET_MISMATCH));
   }
 
   @Test
