@@ -255,8 +255,7 @@ final class StoreLock implements Closeable {
         names.stream().filter(COMPATIBLE_FORMATS::contains).findFirst();
     if (compatibleMarker.isPresent()) {
       // A rename needs no free block, and leaves one marker after a kill.
-      disk.moveFile(directory.resolve(compatibleMarker.get()), directory.resolve(CURRENT_FORMAT));
-      disk.syncDirectory(directory);
+      disk.renameFile(directory.resolve(compatibleMarker.get()), directory.resolve(CURRENT_FORMAT));
     } else if (!names.contains(CURRENT_FORMAT)) {
       // The marker comes second, so that it proves that the directory itself is durable.
       disk.syncDirectory(Disk.getParent(directory));
