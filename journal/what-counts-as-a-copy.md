@@ -21,3 +21,6 @@ follower is not `caughtUp`; a faulty member can fill them.
 
 **Left open, by reading.** A retiring device sends one floor for each head, so a pruned branch of a forked feed can excuse a peer that has pruned a shorter,
 unexpired one. A device registers a sample of 16,384 of its archives, and the directory does not know of the rest.
+
+**Not applied yet.** [`log-age-and-segment-import.patch`](log-age-and-segment-import.patch) copies a log whose newest clock is absent or a period off, and
+restores a renamed segment after later appends. It has their tests and the documentation of this rule. Delete it and this paragraph once it is applied.
