@@ -7,6 +7,7 @@ import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.message.VerifiedRange;
 import io.balticrelay.protocol.messaging.Messaging;
 import io.balticrelay.protocol.port.StoreException;
+import io.balticrelay.store.Arrival;
 import io.balticrelay.store.ChannelReader;
 import io.balticrelay.store.HistoryPage;
 import io.balticrelay.store.StoredMessage;
@@ -167,7 +168,8 @@ final class HistoryReader {
                 post.header(),
                 ByteBuffer.wrap(post.copyPayload()),
                 verified.hashes().get(index).getShortHash(),
-                0);
+                0,
+                Arrival.IN_ORDER);
         candidates.put(message.getConversationPosition(), message);
       }
     }

@@ -9,6 +9,7 @@ import io.balticrelay.node.BalticException.Reason;
 import io.balticrelay.protocol.message.MessageRange;
 import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.message.VerifiedRange;
+import io.balticrelay.store.Arrival;
 import io.balticrelay.store.HistoryPage;
 import io.balticrelay.store.StoredMessage;
 import java.nio.file.Path;
@@ -93,6 +94,7 @@ class HistoryTest {
         post.header(),
         post.payload(),
         range.hashes().get(sequence - 1).getShortHash(),
-        0);
+        0,
+        Arrival.IN_ORDER);
   }
 }

@@ -17,7 +17,8 @@ final class Branch {
 
   // The flags' word. Its lowest bit is unused: format 3 set it below a floor of any reason.
   private static final int TIMESTAMP_SHIFT = 2;
-  private static final long TIMESTAMP_MASK = (1L << 56) - 1;
+  private static final long TIMESTAMP_MASK = (1L << 55) - 1;
+  private static final long REASON_REVERSED_FLAG = 1L << 57;
   private static final int KIND_SHIFT = 58;
   private static final int REASON_SHIFT = 60;
   private static final long SUPERSEDED_FLAG = 1L << 62;
@@ -61,6 +62,9 @@ final class Branch {
 
   /** The reason of the floor at which the branch began. */
   private FeedFloor.Reason originReason = FeedFloor.Reason.UNKNOWN;
+
+  /** Whether that floor was added as pruned and is now excluded, or the reverse. */
+  private boolean isReasonReversed;
 
   // Not stored, because each start checks the damaged segments.
   private @Nullable BitSet lostMessages;
@@ -106,6 +110,7 @@ final class Branch {
     branch.isSuperseded = (flags & SUPERSEDED_FLAG) != 0;
     branch.originReason = FeedFloor.Reason.fromCode((int) (flags >>> REASON_SHIFT) & 3);
     branch.kind = Kind.fromCode((int) (flags >>> KIND_SHIFT) & 3);
+    branch.isReasonReversed = (flags & REASON_REVERSED_FLAG) != 0;
     branch.isAfterGap = (flags & 2) != 0;
     branch.isFloorMigrated = (flags & MIGRATED_FLAG) != 0;
     branch.floorTimestamp = ((flags >>> TIMESTAMP_SHIFT) & TIMESTAMP_MASK) - 1;
@@ -123,6 +128,7 @@ final class Branch {
         .put(lastSequence)
         .put(
             (isSuperseded ? SUPERSEDED_FLAG : 0)
+                | (isReasonReversed ? REASON_REVERSED_FLAG : 0)
                 | (isFloorMigrated ? MIGRATED_FLAG : 0)
                 | ((long) originReason.code << REASON_SHIFT)
                 | ((long) kind.code << KIND_SHIFT)
@@ -188,7 +194,14 @@ final class Branch {
   }
 
   void setOriginReason(FeedFloor.Reason originReason) {
+    isReasonReversed ^=
+        this.originReason != FeedFloor.Reason.UNKNOWN && this.originReason != originReason;
     this.originReason = originReason;
+  }
+
+  /** Returns whether retention, and not {@code since}, first caused the floor. */
+  boolean isFloorFromRetention() {
+    return isPruned() || (originReason == FeedFloor.Reason.PRUNED) != isReasonReversed;
   }
 
   boolean isEmpty() {
@@ -204,6 +217,10 @@ final class Branch {
     return hasOpenFloor()
         && !isAfterGap
         && (isFloorMigrated || originReason == FeedFloor.Reason.UNKNOWN);
+  }
+
+  boolean isAfterGap() {
+    return isAfterGap;
   }
 
   void markAfterGap() {

@@ -60,6 +60,9 @@ final class ChannelIndex {
   /** Likewise, for a gap within a feed that the log had before. */
   private long lastInnerGapPosition;
 
+  /** Whether a record since the checkpoint has assigned an offset to a gap. */
+  private boolean hasGap;
+
   /** Whether floors or damage have left some feed with an available message above all its heads. */
   private boolean hasMessageAboveHeads;
 
@@ -202,6 +205,9 @@ final class ChannelIndex {
 
   /** Returns whether the gap of {@code extent} is not between two messages of one feed. */
   synchronized boolean isLeadingGap(Extent extent) throws IOException {
+    if (extent.getArrival() == Arrival.BACKFILL) {
+      return true; // A result of startsUnreportedBackfill.
+    }
     Feed feed = getFeed(new MemberId(extent.getAuthor()));
     Branch branch = feed.getBranches().get(extent.getBranch());
     if (extent.getCount() > 0
@@ -233,17 +239,67 @@ final class ChannelIndex {
 
   /** Returns whether readers must be told of a gap before {@code header}. One covers all floors. */
   synchronized boolean needsGap(Feed feed, RecordHeader header) throws IOException {
-    if (passesUndeliveredFloor(feed, header)) {
+    if (passesUndeliveredFloor(feed, header) || startsUnreportedBackfill(feed, header)) {
       return true;
     } else if (header.previousBranch() == Placement.NO_BRANCH) {
       return false;
     }
     Branch previous = feed.getBranches().get(header.previousBranch());
-    return previous.isGapPending()
-        && previous.getStartPosition()
-            >= (previous.getIndex() > 0 || feed.hadMessagesBelow(previous, end.position())
-                ? lastInnerGapPosition
-                : lastGapPosition);
+    return followsPartialHistory(feed, previous)
+        || (previous.isGapPending()
+            && previous.getStartPosition()
+                >= (previous.getIndex() > 0 || feed.hadMessagesBelow(previous, end.position())
+                    ? lastInnerGapPosition
+                    : lastGapPosition));
+  }
+
+  /**
+   * Returns whether {@code header} starts backfill of which no gap has told the readers. The floors
+   * of a new follower have none.
+   */
+  private boolean startsUnreportedBackfill(Feed feed, RecordHeader header) throws IOException {
+    int placement = header.placements()[0];
+    if (hasGap
+        || Placement.getArrival(placement) != Arrival.BACKFILL
+        || Placement.isRepeated(placement)
+        || Placement.getBranch(placement) < feed.getBranches().size()) {
+      return false;
+    }
+    for (Branch branch : feed.getBranches()) {
+      if (branch.getFirstSequence() > header.firstSequence() && !branch.isAfterGap()) {
+        Extent first = findFirstExtent(feed, branch);
+        if (first == null || first.getCount() > 0) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Returns whether readers have had only a part of the history below the pruned floor of the empty
+   * {@code branch}, and had none when that was added.
+   */
+  private boolean followsPartialHistory(Feed feed, Branch branch) throws IOException {
+    if (!branch.isEmpty() || !branch.hasOpenFloor() || !branch.isFloorFromRetention()) {
+      return false;
+    }
+    for (Branch other :
+        feed.getBranches().subList(branch.getIndex() + 1, feed.getBranches().size())) {
+      if (other.hasSequence(other.getLastSequence())
+          && other.getLastSequence() < branch.getFloorSequence()
+          && view.getExtent(
+                      feed.getAuthor().value(), other.getIndex(), other.getFirstHeldSequence())
+                  .getArrival()
+              == Arrival.RECOVERED) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private @Nullable Extent findFirstExtent(Feed feed, Branch branch) throws IOException {
+    return view.findFirstExtent(feed.getAuthor().value(), branch.getIndex(), 0, extent -> true);
   }
 
   /**
@@ -486,6 +542,7 @@ final class ChannelIndex {
 
   /** Assigns an offset to the floor of the empty {@code branch}. */
   private void addGapExtent(Branch branch, RecordHeader header) {
+    hasGap = true;
     long offset = end.lastOffset() + 1;
     Extent byFeed = Extent.createFeedExtent(header, 0, 0, branch, end.position() - 1, offset);
     getMemtable().addExtent(byFeed, byFeed.createOffsetExtent(header, end.prefixHash()), header);
@@ -523,7 +580,8 @@ final class ChannelIndex {
     }
     branch.extendTo(lastSequence, lastHash, maxTimestamp);
     boolean isAfterGap = header.isGap() && start == 0;
-    if (isAfterGap) {
+    hasGap |= isAfterGap;
+    if (isAfterGap && Placement.getArrival(header.placements()[0]) != Arrival.BACKFILL) {
       lastGapPosition = end.position();
       lastInnerGapPosition = branch.getIndex() > 0 ? lastGapPosition : lastInnerGapPosition;
     }

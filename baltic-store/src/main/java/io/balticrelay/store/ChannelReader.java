@@ -556,7 +556,8 @@ public final class ChannelReader {
         if (payloadBytes > maxPayloadBytes && !messages.isEmpty()) {
           return messages;
         }
-        messages.add(message.toStoredMessage(offset, extent.getPrefixHash(sequence)));
+        messages.add(
+            message.toStoredMessage(offset, extent.getPrefixHash(sequence), extent.getArrival()));
       }
     }
     return messages;

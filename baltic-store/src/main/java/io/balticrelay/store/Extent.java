@@ -12,7 +12,10 @@ import io.balticrelay.protocol.message.Post;
 final class Extent {
   private static final int KEY_LENGTH = 3;
   private static final int BODY_BYTES = 7;
-  private static final int IS_DELIVERED = 8;
+
+  /** 0 for messages without offsets, or else 1 plus the code of their {@link Arrival}. */
+  private static final int DELIVERY = 8;
+
   private static final int PAYLOAD_BYTES = 9;
   private static final int MAX_CLOCK = 10;
   private static final int MAX_TIMESTAMP_MINUS_CLOCK = 11;
@@ -48,8 +51,10 @@ final class Extent {
     row[5] = position;
     row[6] = header.isGapDeferred() ? DEFERRED_GAP_INDEX : start;
     row[BODY_BYTES] = header.bodyBytes();
-    row[IS_DELIVERED] =
-        header.isFloor() || Placement.isRepeated(header.placements()[start]) ? 0 : 1;
+    row[DELIVERY] =
+        header.isFloor() || Placement.isRepeated(header.placements()[start])
+            ? 0
+            : 1L + Placement.getArrival(header.placements()[start]).code;
     long[] postIds = header.postIds();
     long[] timestamps = header.timestamps();
     long[] clocks = header.clocks();
@@ -112,7 +117,11 @@ final class Extent {
   }
 
   boolean isDelivered() {
-    return row[IS_DELIVERED] != 0;
+    return row[DELIVERY] != 0;
+  }
+
+  Arrival getArrival() {
+    return isDelivered() ? Arrival.fromCode((int) row[DELIVERY] - 1) : Arrival.IN_ORDER;
   }
 
   /** Returns the last offset that the log had assigned after these messages. */

@@ -124,6 +124,16 @@ final class Feed {
                     && other.getStartPosition() < position);
   }
 
+  /** Returns whether readers have had a branch that starts above {@code sequence}. */
+  boolean hasDeliveredBranchAbove(long sequence) {
+    return branches.stream()
+        .anyMatch(
+            branch ->
+                !branch.isEmpty()
+                    && branch.getKind() != Branch.Kind.HIDDEN
+                    && branch.getFirstSequence() > sequence);
+  }
+
   /** Returns whether a branch that began before {@code position} has or had a message. */
   boolean hadMessagesBefore(long position) {
     return branches.stream()

@@ -14,6 +14,7 @@ import io.balticrelay.protocol.port.ChannelLog;
 import io.balticrelay.protocol.port.ChannelLog.AppendResult;
 import io.balticrelay.store.Rows.PostRow;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,14 @@ final class FeedMatcher {
 
   /** The outcome of an append, and for {@link AppendResult#APPENDED} the record to write. */
   record AppendPlan(AppendResult result, VerifiedRange range, @Nullable RecordHeader header) {}
+
+  /** What an append has for its placements, and a replay of store format 2 lacks. */
+  private record Append(
+      VerifiedRange verified,
+      Tombstones tombstones,
+      boolean hasRetention,
+      Predicate<FeedFloor> isHiddenFloor,
+      ArrivalClassifier classifier) {}
 
   /**
    * With {@code hasRetention}, the author may have pruned messages that this log still holds.
@@ -63,13 +72,22 @@ final class FeedMatcher {
         RecordHeader.fromRange(
             missing, previous == null ? Placement.NO_BRANCH : previous.getIndex());
     int branchCount =
-        placeMessages(header, previous, missing, tombstones, hasRetention, isHiddenFloor);
+        placeMessages(
+            header,
+            previous,
+            new Append(
+                missing,
+                tombstones,
+                hasRetention,
+                isHiddenFloor,
+                new ArrivalClassifier(channel, feed, records)));
     return branchCount > Math.max(feed.getBranches().size(), ChannelLog.MAX_BRANCH_COUNT)
         ? new AppendPlan(AppendResult.TOO_MANY_BRANCHES, missing, null)
         : new AppendPlan(
             AppendResult.APPENDED,
             missing,
-            mergesUnheldBranch(channel, range.posts().get(0), previous)
+            Placement.getArrival(header.placements()[0]) != Arrival.BACKFILL
+                    && mergesUnheldBranch(channel, range.posts().get(0), previous)
                 ? header.withGap()
                 : header);
   }
@@ -93,8 +111,7 @@ final class FeedMatcher {
     boolean isValid =
         (previous != null || previousSequence == 0)
             && (header.format() == 2
-                ? placeMessages(header, previous, null, null, false, floor -> false)
-                    <= Placement.MAX_BRANCH_COUNT
+                ? placeMessages(header, previous, null) <= Placement.MAX_BRANCH_COUNT
                 : hasValidPlacements(header, previous));
     return !isValid
         ? null
@@ -234,16 +251,6 @@ final class FeedMatcher {
         && tombstones.isComplete(feed.getAuthor(), records.getView().getFloor().lastOffset());
   }
 
-  /**
-   * Returns whether a message with these values can be one that retention has ended. A restored
-   * author that could not learn of a floor reuses its numbers, usually with later times. Only the
-   * next floor counts, since peers may hold what precedes an excluded one.
-   */
-  private boolean mayBePruned(long sequence, long clock, long timestampMillis) {
-    Branch next = findNextFloor(sequence, clock, timestampMillis);
-    return next != null && next.getFloorReason() == FeedFloor.Reason.PRUNED;
-  }
-
   /** A hidden branch stays hidden up to its floor, so that its copy delivers all in order. */
   private Branch.Kind selectKind(
       RecordHeader header,
@@ -291,28 +298,35 @@ final class FeedMatcher {
   }
 
   private boolean hasDependencies(ChannelId channel, Post post) throws IOException {
-    MessageHeader header = post.header();
-    for (Dependency dependency : header == null ? List.<Dependency>of() : header.dependencies()) {
-      long sequence = dependency.sequence();
-      if (dependency.channel().equals(channel)
-          && feed.getFloors().stream().noneMatch(floor -> sequence <= floor.sequence())
-          && findMessage(sequence, sequence, dependency.tag()) == null) {
+    for (Dependency dependency : findUnheldDependencies(channel, post)) {
+      if (feed.getFloors().stream().noneMatch(floor -> dependency.sequence() <= floor.sequence())) {
         return false;
       }
     }
     return true;
   }
 
+  /** Returns the heads of the branches that {@code post} merges, and that the log does not hold. */
+  List<Dependency> findUnheldDependencies(ChannelId channel, Post post) throws IOException {
+    MessageHeader header = post.header();
+    if (header == null || !post.hasDependencyIn(channel)) {
+      return List.of();
+    }
+    List<Dependency> unheld = new ArrayList<>();
+    for (Dependency dependency : HeaderExtension.getDependencies(header)) {
+      if (dependency.channel().equals(channel)
+          && findMessage(dependency.sequence(), dependency.sequence(), dependency.tag()) == null) {
+        unheld.add(dependency);
+      }
+    }
+    return List.copyOf(unheld);
+  }
+
   /** Returns whether {@code post} follows another branch that was pruned before the log had it. */
   private boolean mergesUnheldBranch(ChannelId channel, Post post, @Nullable Branch previous)
       throws IOException {
-    MessageHeader header = post.header();
-    for (Dependency dependency : header == null ? List.<Dependency>of() : header.dependencies()) {
+    for (Dependency dependency : findUnheldDependencies(channel, post)) {
       long sequence = dependency.sequence();
-      if (!dependency.channel().equals(channel)
-          || findMessage(sequence, sequence, dependency.tag()) != null) {
-        continue;
-      }
       Branch ancestor = previous;
       while (ancestor != null && ancestor.getFirstSequence() > sequence) {
         ancestor =
@@ -337,23 +351,20 @@ final class FeedMatcher {
   /**
    * Fills in the placements of {@code header}, and returns the resulting number of branches.
    *
-   * @param verified the messages, or null to decide by short hashes and checksums, as format 2 did
+   * @param append null to decide by short hashes and checksums, as format 2 did
    */
-  private int placeMessages(
-      RecordHeader header,
-      @Nullable Branch previous,
-      @Nullable VerifiedRange verified,
-      @Nullable Tombstones tombstones,
-      boolean hasRetention,
-      Predicate<FeedFloor> isHiddenFloor)
+  private int placeMessages(RecordHeader header, @Nullable Branch previous, @Nullable Append append)
       throws IOException {
+    VerifiedRange verified = append == null ? null : append.verified();
+    Tombstones tombstones = append == null ? null : append.tombstones();
+    Predicate<FeedFloor> isHiddenFloor = append == null ? unused -> false : append.isHiddenFloor();
     int branchCount = feed.getBranches().size();
     int branchIndex = previous == null ? Placement.NO_BRANCH : previous.getIndex();
     long branchEnd = previous == null ? -1 : previous.getLastSequence();
     // Below a floor, a message may be the original of a repeat that the log already has.
     boolean mayRepeat =
-        verified != null
-            && (hasPossibleRepeat(verified.range().posts(), hasRetention)
+        append != null
+            && (hasPossibleRepeat(append.verified().range().posts(), append.hasRetention())
                 || precedesDetachedBranch(header.firstSequence()));
     if (!mayRepeat
         && (branchCount == 0 || (branchCount == 1 && branchEnd == header.firstSequence() - 1))) {
@@ -394,19 +405,20 @@ final class FeedMatcher {
       isForked |= feed.hasUsedSequence(sequence);
       Branch above = feed.findBranchAbove(sequence, shortHash);
       mayBeKnown = above != null && above.hasOpenFloor() && above.getFloorHash().equals(hash);
+      Arrival arrival =
+          append == null || hash == null || kind == Branch.Kind.HIDDEN
+              ? Arrival.IN_ORDER
+              : append.classifier().classifyMessage(header, index, hash, isHistoryKnown);
       // A pruned message returns as the prefix of a fork, and must not be delivered again.
       boolean isRepeated =
-          (verified != null
-                  && !isHistoryKnown
-                  && mayBePruned(sequence, header.clocks()[index], header.timestamps()[index]))
-              || ((isForked || mayRepeat)
-                  && (isRepeated(header, index, verified)
-                      || (verified != null
-                          && tombstones != null
-                          && tombstones.containsPost(
-                              feed.getAuthor(), verified.range().posts().get(index)))));
+          (isForked || mayRepeat)
+              && (isRepeated(header, index, verified)
+                  || (verified != null
+                      && tombstones != null
+                      && tombstones.containsPost(
+                          feed.getAuthor(), verified.range().posts().get(index))));
       header.placements()[index] =
-          Placement.encodePlacement(branchIndex, mayBeKnown, isRepeated, kind);
+          Placement.encodePlacement(branchIndex, mayBeKnown, isRepeated, kind, arrival);
     }
     return branchCount;
   }

@@ -50,12 +50,16 @@ final class HiddenBranchCopier {
                 ? next.getIndex()
                 : next.getParent());
     int branchIndex = target == null ? feed.getBranches().size() : target.getIndex();
+    Arrival arrival =
+        feed.hasDeliveredBranchAbove(copy.source().getLastSequence())
+            ? Arrival.REQUESTED
+            : Arrival.IN_ORDER;
     for (int index = 0; index < header.getCount(); index++) {
       boolean isRepeated =
           matcher.isRepeated(header, index, range)
               || tombstones.containsPost(feed.getAuthor(), range.range().posts().get(index));
       header.placements()[index] =
-          Placement.encodePlacement(branchIndex, false, isRepeated, Branch.Kind.COPY);
+          Placement.encodePlacement(branchIndex, false, isRepeated, Branch.Kind.COPY, arrival);
     }
     return new FeedMatcher.AppendPlan(AppendResult.APPENDED, range, header);
   }

@@ -59,7 +59,8 @@ final class HistoryReader {
           if (payloadBytes > maxPayloadBytes && !messages.isEmpty()) {
             return new HistoryPage(messages, true, hasDamage);
           }
-          messages.add(message.toStoredMessage(offset, view.getPrefixHash(offset)));
+          Arrival arrival = (extent.isDelivered() ? extent : view.getExtentAt(offset)).getArrival();
+          messages.add(message.toStoredMessage(offset, view.getPrefixHash(offset), arrival));
           lastAdded = next;
         }
       }

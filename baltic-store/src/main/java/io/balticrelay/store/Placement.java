@@ -15,7 +15,9 @@ final class Placement {
 
   private static final int KIND_FACTOR = 4 * MAX_BRANCH_COUNT;
 
-  static final int MAX_VALUE = (Branch.Kind.COPY.code + 1) * KIND_FACTOR - 1;
+  private static final int ARRIVAL_FACTOR = 4 * KIND_FACTOR;
+
+  static final int MAX_VALUE = 4 * ARRIVAL_FACTOR - 1;
 
   private Placement() {}
 
@@ -29,13 +31,19 @@ final class Placement {
     return 4 * branch + (isFloor ? 2 : 0) + (isRepeated ? 1 : 0);
   }
 
-  static int encodePlacement(int branch, boolean isFloor, boolean isRepeated, Branch.Kind kind) {
-    return kind.code * KIND_FACTOR
+  static int encodePlacement(
+      int branch, boolean isFloor, boolean isRepeated, Branch.Kind kind, Arrival arrival) {
+    return arrival.code * ARRIVAL_FACTOR
+        + kind.code * KIND_FACTOR
         + encodePlacement(branch, isFloor, isRepeated || kind == Branch.Kind.HIDDEN);
   }
 
   static Branch.Kind getKind(int placement) {
-    return Branch.Kind.fromCode(placement / KIND_FACTOR);
+    return Branch.Kind.fromCode(placement % ARRIVAL_FACTOR / KIND_FACTOR);
+  }
+
+  static Arrival getArrival(int placement) {
+    return Arrival.fromCode(placement / ARRIVAL_FACTOR);
   }
 
   static int getBranch(int placement) {

@@ -24,7 +24,8 @@ public record StoredMessage(
     @Nullable MessageHeader header,
     ByteBuffer payload,
     int shortHash,
-    int prefixHash) {
+    int prefixHash,
+    Arrival arrival) {
   /** Messages without a clock keep the order in which this device delivered them. */
   public ConversationPosition getConversationPosition() {
     return header == null || header.clock() == 0

@@ -41,7 +41,8 @@ class PrunedPrefixTest extends SmallStoreFixture {
     store.appendSingly(List.of(TestMessage.createAt(CAROL, feed.get(7), 100, 100)));
     store.rebuildIndex();
 
-    assertThat(readPostIds(store.getReader().getFloorOffset())).containsExactly(100L);
+    assertThat(readPostIds(store.getReader().getFloorOffset()))
+        .isEqualTo(wasHeld ? List.of(100L) : List.of(1L, 2L, 3L, 4L, 5L, 6L, 7L, 8L, 100L));
   }
 
   @ParameterizedTest
@@ -59,6 +60,9 @@ class PrunedPrefixTest extends SmallStoreFixture {
     store.appendSingly(List.of(feed.get(0), TestMessage.createAt(CAROL, feed.get(0), 100, 2)));
 
     assertThat(readPostIds(10)).isEqualTo(hasTombstones ? List.of(100L) : List.of());
+    assertThat(store.getReader().readHistory(null, 99, 99_999).messages())
+        .extracting(StoredMessage::postId)
+        .contains(100L);
   }
 
   @Test
@@ -229,7 +233,7 @@ class PrunedPrefixTest extends SmallStoreFixture {
 
   @ParameterizedTest
   @ValueSource(ints = {8, 10})
-  void showsDeferredGapAfterPrunedMessagesHaveReachedFloor(int splitIndex) throws IOException {
+  void showsNoDeferredGapAfterPrunedMessagesHaveReachedFloor(int splitIndex) throws IOException {
     store.appendSingly(feed.subList(0, 3));
     store.getLog().addFloor(createPrunedFloor(10), false, true);
     store.appendChain(feed.subList(3, splitIndex));
@@ -237,9 +241,8 @@ class PrunedPrefixTest extends SmallStoreFixture {
     store.appendSingly(feed.subList(11, 12));
     store.rebuildIndex();
 
-    assertThat(listGaps()).containsExactly(4L);
-    assertThat(store.getReader().isLeadingGap(4)).isFalse();
-    assertThat(readPostIds(4)).containsExactly(11L, 12L);
+    assertThat(listGaps()).isEmpty();
+    assertThat(readPostIds(0)).isEqualTo(LongStream.rangeClosed(1, 12).boxed().toList());
   }
 
   private FeedFloor createPrunedFloor(int sequence) {
@@ -252,6 +255,7 @@ class PrunedPrefixTest extends SmallStoreFixture {
 
   private List<Long> readPostIds(long afterOffset) {
     return store.getReader().read(afterOffset, 99, 99_999).stream()
+        .filter(message -> message.arrival() != Arrival.BACKFILL)
         .map(StoredMessage::postId)
         .toList();
   }

@@ -219,7 +219,8 @@ final class TestStore implements Closeable {
               post.payload(),
               message.hash().getShortHash(),
               getReader()
-                  .getPrefixHash(Math.min(messages.size() + 1L, getReader().getMessageCount()))));
+                  .getPrefixHash(Math.min(messages.size() + 1L, getReader().getMessageCount())),
+              Arrival.IN_ORDER));
     }
     assertThat(readMessages()).isEqualTo(messages);
   }

@@ -26,15 +26,13 @@ final class FloorPoll {
    * @param floor null for the feed's first message
    * @param clock the clock of the message at the polled position, if {@code isHeld}
    * @param timestampMillis its timestamp, likewise
-   * @param isExpired see {@link FloorResponse.Answer}
    */
   record Vote(
       ChannelPeer peer,
       boolean isHeld,
       @Nullable FeedFloor floor,
       long clock,
-      long timestampMillis,
-      boolean isExpired) {
+      long timestampMillis) {
     boolean isPruned() {
       return floor != null && floor.isPruned();
     }
@@ -139,13 +137,7 @@ final class FloorPoll {
                           : isCoveredBy(floor, index, !floor.isPruned()));
           if (isValid) {
             votes.add(
-                new Vote(
-                    peer,
-                    answer.isHeld(),
-                    floor,
-                    answer.clock(),
-                    answer.timestampMillis(),
-                    answer.isExpired()));
+                new Vote(peer, answer.isHeld(), floor, answer.clock(), answer.timestampMillis()));
           }
         });
     votes.sort(

@@ -33,8 +33,6 @@ public record FloorResponse(
    * @param isIncomplete whether the peer has excluded history that the request needs, and so has no
    *     vote and no {@code floor}
    * @param contentHash the held message's {@link Post#hashContent} if that was requested, or 0
-   * @param isExpired whether the held message has no clock, and the peer has held it for the
-   *     retention period
    */
   public record Answer(
       boolean isHeld,
@@ -42,18 +40,7 @@ public record FloorResponse(
       long timestampMillis,
       @Nullable FeedFloor floor,
       boolean isIncomplete,
-      long contentHash,
-      boolean isExpired) {
-    public Answer(
-        boolean isHeld,
-        long clock,
-        long timestampMillis,
-        @Nullable FeedFloor floor,
-        boolean isIncomplete,
-        long contentHash) {
-      this(isHeld, clock, timestampMillis, floor, isIncomplete, contentHash, false);
-    }
-  }
+      long contentHash) {}
 
   public static FloorResponse readFrom(ChannelId channel, WireReader reader) {
     RetentionSchema.FloorResponse fields = reader.readProto(RetentionSchema.FloorResponse.parser());
@@ -70,8 +57,7 @@ public record FloorResponse(
               answer.getTimestampMillis(),
               floor,
               answer.getIsIncomplete(),
-              answer.getContentHash(),
-              answer.getIsExpired()));
+              answer.getContentHash()));
     }
     return new FloorResponse(
         channel,
@@ -108,7 +94,6 @@ public record FloorResponse(
               .setIsHeld(answer.isHeld())
               .setIsIncomplete(answer.isIncomplete())
               .setContentHash(answer.contentHash())
-              .setIsExpired(answer.isExpired())
               .setClock(answer.clock())
               .setTimestampMillis(answer.timestampMillis());
       FeedFloor floor = answer.floor();

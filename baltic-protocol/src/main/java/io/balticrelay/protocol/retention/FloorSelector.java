@@ -119,7 +119,7 @@ final class FloorSelector {
     if (votes.isEmpty() || !mayExcludeBacklog(head)) {
       return;
     }
-    FloorPoll.Vote chosen = selectVote(votes, false);
+    FloorPoll.Vote chosen = selectVote(votes);
     FeedFloor floor = chosen.floor();
     if (floor != null
         && !floor.isPruned()
@@ -183,7 +183,7 @@ final class FloorSelector {
 
   /** Adds the floor to which {@code votes} have pruned the own feed, if it is beyond its end. */
   void raiseOwnFloor(List<FloorPoll.Vote> votes) {
-    FloorPoll.Vote chosen = votes.isEmpty() ? null : selectVote(votes, false);
+    FloorPoll.Vote chosen = votes.isEmpty() ? null : selectVote(votes);
     FeedFloor floor = chosen == null ? null : chosen.floor();
     if (chosen != null
         && floor != null
@@ -206,7 +206,7 @@ final class FloorSelector {
     if (votes.stream().noneMatch(vote -> vote.peer() == blocked.sender())) {
       return;
     }
-    FeedFloor voted = Objects.requireNonNull(selectVote(votes, false).floor());
+    FeedFloor voted = Objects.requireNonNull(selectVote(votes).floor());
     Dependency dependency = blocked.dependency();
     if (voted.sequence() >= dependency.sequence()
         && log.contains(voted.getPosition())
@@ -229,7 +229,7 @@ final class FloorSelector {
    * Returns the second highest of {@code votes}, or the only one. A holder's lower vote takes
    * precedence over floors that an earlier policy has caused.
    */
-  private FloorPoll.Vote selectVote(List<FloorPoll.Vote> votes, boolean hasSuccessor) {
+  private FloorPoll.Vote selectVote(List<FloorPoll.Vote> votes) {
     FloorPoll.Vote chosen = votes.get(Math.min(1, votes.size() - 1));
     for (FloorPoll.Vote vote : votes) {
       FeedFloor floor = chosen.floor();
@@ -238,7 +238,7 @@ final class FloorSelector {
           && vote.isHeld()
           && vote.getSequence() < floor.sequence()
           && proof.isPeriodExtended()
-          && !proof.hasEnded(floor.clock(), hasSuccessor)) {
+          && !proof.hasEnded(floor.clock())) {
         chosen = vote;
       }
     }
@@ -247,7 +247,7 @@ final class FloorSelector {
 
   /**
    * Returns whether one peer's vote would add a pruned floor below {@code position} that the next
-   * holder refutes, because no clock shows its age. That history would follow its successors.
+   * holder refutes, because no clock shows its age. That history would then be backfill.
    */
   boolean needsSecondVote(FeedPosition position, List<FloorPoll.Vote> votes) {
     FeedFloor floor = votes.get(0).floor();
@@ -257,7 +257,7 @@ final class FloorSelector {
         && floor.sequence() < position.sequence()
         && findSoleWitness(votes.get(0), votes, position.author()) != null
         && !isAttachable(floor)
-        && !(floor.clock() > 0 && proof.hasEnded(floor.clock(), true));
+        && !(floor.clock() > 0 && proof.hasEnded(floor.clock()));
   }
 
   /** Returns the peer of {@code chosen}, or null if that is the author or another one agrees. */
@@ -320,8 +320,7 @@ final class FloorSelector {
     if (log.contains(position) || query.isOpenFloor != (openFloor != null)) {
       return; // Another poll or an append has decided meanwhile.
     }
-    FloorPoll.Vote chosen =
-        selectVote(votes, openFloor != null && provisionalFloors.hasSuccessor(openFloor));
+    FloorPoll.Vote chosen = selectVote(votes);
     MemberId soleWitness = findSoleWitness(chosen, votes, position.author());
     if (openFloor != null && confirmFloor(openFloor, query, chosen, soleWitness)) {
       return;
@@ -420,22 +419,12 @@ final class FloorSelector {
     return true;
   }
 
-  /**
-   * Returns whether a holder of the message at {@code floor} shows that it is not owed. Fetching it
-   * then would only deliver old messages after newer ones.
-   */
+  /** Returns whether a holder of the message at {@code floor} shows that it is not owed. */
   private boolean isShownEnded(FeedFloor floor, FloorPoll.Vote vote) {
-    MemberId soleWitness = provisionalFloors.getSoleWitness(floor);
-    // A holder that is about to prune the message is a second witness.
-    boolean isConfirmed =
-        soleWitness == null
-            || (vote.isExpired()
-                && !vote.peer().getId().equals(soleWitness)
-                && provisionalFloors.hasSuccessor(floor));
+    boolean isConfirmed = provisionalFloors.getSoleWitness(floor) == null;
     return vote.isHeld()
         && (isConfirmed || (vote.clock() > 0 && context.getNetworkClock().isSettled()))
-        && ((isConfirmed && !proof.isPeriodExtended())
-            || proof.hasEnded(vote.clock(), provisionalFloors.hasSuccessor(floor)));
+        && ((isConfirmed && !proof.isPeriodExtended()) || proof.hasEnded(vote.clock()));
   }
 
   /** A floor within the log's length is needed only for another branch, or for older history. */

@@ -87,15 +87,7 @@ public final class HoldingTimes {
 
   /** Returns the append position before which all has been held for {@code durationMillis}. */
   long findPositionHeldFor(long durationMillis) {
-    return findPositionHeldFor(durationMillis, clock.getReading());
-  }
-
-  /** Also counts downtime that no neighbor has confirmed yet, and so must not cause a deletion. */
-  long estimatePositionHeldFor(long durationMillis) {
-    return findPositionHeldFor(durationMillis, clock.estimateReading());
-  }
-
-  private long findPositionHeldFor(long durationMillis, HoldingClock.Reading now) {
+    HoldingClock.Reading now = clock.getReading();
     try {
       for (int index = checkpoints.size() - 1; index >= 0; index--) {
         Checkpoint checkpoint = checkpoints.get(index);

@@ -355,8 +355,7 @@ final class ProvisionalFloors {
     MemberId witness = getSoleWitness(floor);
     boolean isNewWitness = witness != null && !witness.equals(peer);
     if (isPruned(floor)) {
-      return isNewWitness
-          || (proof.isPeriodExtended() && !proof.hasEnded(floor.clock(), hasSuccessor(floor)));
+      return isNewWitness || (proof.isPeriodExtended() && !proof.hasEnded(floor.clock()));
     }
     return mayBeOwed(floor)
         || (channel.getRole() == Channel.Role.FOLLOWER

@@ -70,6 +70,10 @@ final class FakeLog implements ChannelLog {
   private final Map<MemberId, Credential> credentials = new HashMap<>();
   private final Map<FeedPosition, FeedFloor> floors = new LinkedHashMap<>();
   private final Set<FeedPosition> prunedPositions = new HashSet<>();
+
+  /** The floors that were added as excluded, whatever their reason is now. */
+  private final Set<FeedPosition> sinceFloors = new HashSet<>();
+
   private final Map<MemberId, Integer> floorCounts = new HashMap<>();
   private final List<DamagedSpan> damagedSpans = new ArrayList<>();
   private Predicate<FeedFloor> isHiddenFloor = floor -> false;
@@ -88,6 +92,7 @@ final class FakeLog implements ChannelLog {
     int rangeIndex;
     boolean isDelivered;
     boolean isHidden;
+    boolean isBackfill;
 
     ConversationPosition getOrder() {
       return ConversationPosition.of(position.author(), position.sequence(), post.header(), hash);
@@ -104,7 +109,15 @@ final class FakeLog implements ChannelLog {
   /** Returns the ids of the delivered posts in append order. */
   List<Long> getPostIds() {
     return messages.values().stream()
-        .filter(message -> message.isDelivered && !message.isHidden)
+        .filter(message -> message.isDelivered && !message.isHidden && !message.isBackfill)
+        .map(message -> message.post.id())
+        .toList();
+  }
+
+  /** Returns the ids of the posts that only a reader of backfill gets. */
+  List<Long> getBackfillIds() {
+    return messages.values().stream()
+        .filter(message -> message.isDelivered && message.isBackfill)
         .map(message -> message.post.id())
         .toList();
   }
@@ -220,7 +233,8 @@ final class FakeLog implements ChannelLog {
           new FeedPosition(author, range.firstSequence() + index - 1, message.previousHash);
       message.post = range.posts().get(index);
       message.rangeIndex = ranges.size();
-      message.isDelivered = !isEnded(message);
+      message.isDelivered = !prunedPositions.contains(message.position);
+      message.isBackfill = isBackfill(message);
       message.isHidden =
           getFloors(author).stream()
               .anyMatch(
@@ -440,6 +454,9 @@ final class FakeLog implements ChannelLog {
             || (previous.reason() != floor.reason() && !prunedPositions.contains(position)))) {
       requireSpace();
       floors.put(position, floor);
+      if (previous == null && !floor.isPruned()) {
+        sinceFloors.add(position);
+      }
       floorCounts.merge(position.author(), previous == null ? 1 : 0, Integer::sum);
       gapCount += isGap ? 1 : 0;
       deferredGapCount += isGapDeferred ? 1 : 0;
@@ -510,17 +527,24 @@ final class FakeLog implements ChannelLog {
     return previous.sequence() == 0 || contains(previous) || floors.containsKey(previous);
   }
 
-  private boolean isEnded(Message message) {
-    TombstoneResult tombstone = findTombstone(message.position, 0);
+  private boolean isBackfill(Message message) {
+    MemberId author = message.position.author();
     ConversationPosition order = message.getOrder();
-    return tombstone == TombstoneResult.PRUNED
-        || (tombstone == TombstoneResult.UNKNOWN
-            && getFloors(message.position.author()).stream()
-                .filter(floor -> message.position.sequence() <= floor.sequence())
-                .filter(floor -> floor.coversTimes(order.clock(), order.timestampMillis()))
-                .min(Comparator.comparingLong(FeedFloor::sequence))
-                .filter(FeedFloor::isPruned)
-                .isPresent());
+    return findTombstone(message.position, 0) == TombstoneResult.UNKNOWN
+        && getFloors(author).stream()
+            .filter(
+                floor ->
+                    message.position.sequence() < floor.sequence()
+                        || message.position.equals(floor.getPosition()))
+            .filter(floor -> floor.coversTimes(order.clock(), order.timestampMillis()))
+            .min(Comparator.comparingLong(FeedFloor::sequence))
+            .filter(floor -> !sinceFloors.contains(floor.getPosition()))
+            .filter(
+                floor ->
+                    prunedPositions.contains(floor.getPosition())
+                        || getHeads(author).stream()
+                            .anyMatch(head -> head.sequence() > floor.sequence()))
+            .isPresent();
   }
 
   private void addMessage(Message message) {

@@ -130,6 +130,8 @@ class FloorReasonTest extends RetentionFleet {
     fleet.advanceTime(20_000);
 
     assertThat(phone.getLog().getPostIds()).isEqualTo(recentIds);
+    assertThat(phone.getLog().getBackfillIds()).hasSize(3);
+    assertThat(phone.getStatus().isCaughtUp()).isTrue();
   }
 
   @ParameterizedTest
@@ -658,8 +660,7 @@ class FloorReasonTest extends RetentionFleet {
 
   @ParameterizedTest
   @CsvSource({"false, false", "true, false", "true, true"})
-  void fetchesUntimedHistoryAfterSuccessorsOnlyIfUnexpiredOnHolder(
-      boolean isExpired, boolean isPeriodExtended) {
+  void fetchesUntimedHistoryAfterSuccessorsAsBackfill(boolean isExpired, boolean isPeriodExtended) {
     List<VerifiedRange> untimed = fleet.extendFeed(author.authenticator, null, 3, 10);
     FakeDevice lateHolder = addLinkedPhone();
     setRetention(1, 7);
@@ -684,7 +685,8 @@ class FloorReasonTest extends RetentionFleet {
     fleet.linkDevices(phone, lateHolder);
     fleet.advanceTime(10_000);
 
-    assertThat(phone.getLog().getMessageCount()).isEqualTo(isExpired ? 2 : 5);
+    assertThat(phone.getLog().getPostIds()).hasSize(2);
+    assertThat(phone.getLog().getBackfillIds()).hasSize(3);
   }
 
   @Test

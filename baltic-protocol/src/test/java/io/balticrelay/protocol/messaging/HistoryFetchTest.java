@@ -10,7 +10,6 @@ import io.balticrelay.protocol.reconciliation.SetStepFrame;
 import io.balticrelay.protocol.retention.FloorResponse;
 import io.balticrelay.protocol.wire.Frame;
 import io.balticrelay.protocol.wire.WireWriter;
-import io.balticrelay.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -230,7 +229,6 @@ class HistoryFetchTest extends RetentionFleet {
   }
 
   @Test
-  @ExpectedFailure("pruned posts of release 0.1.0 follow their successors if a holder links late")
   void keepsOrderOfUntimedPostsThatLateHolderHasReceivedRecently() {
     List<VerifiedRange> untimed = fleet.extendFeed(author.authenticator, null, 3, 10);
     setRetention(1, 7);
@@ -248,6 +246,7 @@ class HistoryFetchTest extends RetentionFleet {
     fleet.advanceTime(10_000);
 
     assertThat(phone.getLog().getPostIds()).isSorted();
+    assertThat(phone.getLog().getBackfillIds()).hasSize(3).isSorted();
   }
 
   @Test
@@ -396,9 +395,7 @@ class HistoryFetchTest extends RetentionFleet {
     return phone;
   }
 
-  /** Returns a follower that has requested from {@code holder} what its other peers have pruned. */
   @Test
-  @ExpectedFailure("a holder that refutes a floor after its timeout supplies history out of order")
   void keepsOrderOfAuthorWhoseClockIsAheadIfSecondVoteIsLate() {
     setRetention(1, 7);
     fleet.wallClockOffsetMillis = 10 * DAY_MILLIS;
@@ -418,8 +415,10 @@ class HistoryFetchTest extends RetentionFleet {
     fleet.advanceTime(10_000);
 
     assertThat(phone.getLog().getPostIds()).containsAll(newIds).isSorted();
+    assertThat(phone.getLog().getBackfillIds()).hasSize(3).isSorted();
   }
 
+  /** Returns a follower that has requested from {@code holder} what its other peers have pruned. */
   private FakeDevice startStalledFetch(FakeDevice holder) {
     setRetention(1, 7);
     postMessages(3);
