@@ -3,7 +3,6 @@ package io.balticrelay.protocol.retention;
 import io.balticrelay.protocol.channel.ChannelPeer;
 import io.balticrelay.protocol.message.FeedFloor;
 import io.balticrelay.protocol.message.FeedPosition;
-import io.balticrelay.protocol.message.MessageHeader;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -81,22 +80,19 @@ final class FloorPoll {
   }
 
   /**
-   * Returns the answers on the position at {@code index}. A holder that cannot read the message
-   * makes it seem a fork, so its answer is omitted if two other holders have read it.
+   * Returns the answers on the position at {@code index}, except those of holders that cannot read.
    */
   List<FloorResponse.Answer> getAnswers(int index) {
     List<FloorResponse.Answer> positionAnswers = new ArrayList<>();
     answers.values().forEach(peerAnswers -> positionAnswers.add(peerAnswers.get(index)));
-    if (positionAnswers.stream().filter(answer -> answer.isHeld() && !isUnread(answer)).count()
-        > 1) {
-      positionAnswers.removeIf(FloorPoll::isUnread);
-    }
+    positionAnswers.removeIf(FloorResponse.Answer::isUnreadable);
     return positionAnswers;
   }
 
-  private static boolean isUnread(FloorResponse.Answer answer) {
-    return answer.clock() == MessageHeader.MAX_CLOCK
-        && answer.timestampMillis() == MessageHeader.MAX_CLOCK;
+  /** Returns whether the position at {@code index} has holders, none of which can read it. */
+  boolean isUnreadable(int index) {
+    return getAnswers(index).size() < answers.size()
+        && getAnswers(index).stream().noneMatch(FloorResponse.Answer::isHeld);
   }
 
   boolean hasAnswered(ChannelPeer peer) {
@@ -135,7 +131,7 @@ final class FloorPoll {
                       && (answer.isHeld()
                           ? floor.sequence() <= position.sequence()
                           : isCoveredBy(floor, index, !floor.isPruned()));
-          if (isValid) {
+          if (isValid && !answer.isUnreadable()) {
             votes.add(
                 new Vote(peer, answer.isHeld(), floor, answer.clock(), answer.timestampMillis()));
           }

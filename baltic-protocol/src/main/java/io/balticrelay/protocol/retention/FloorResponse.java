@@ -40,7 +40,15 @@ public record FloorResponse(
       long timestampMillis,
       @Nullable FeedFloor floor,
       boolean isIncomplete,
-      long contentHash) {}
+      long contentHash) {
+    /** The answer of a holder that cannot read the message, and so has no vote. */
+    static final Answer UNREADABLE =
+        new Answer(true, MessageHeader.MAX_CLOCK, MessageHeader.MAX_CLOCK, null, false, 0);
+
+    boolean isUnreadable() {
+      return equals(UNREADABLE);
+    }
+  }
 
   public static FloorResponse readFrom(ChannelId channel, WireReader reader) {
     RetentionSchema.FloorResponse fields = reader.readProto(RetentionSchema.FloorResponse.parser());

@@ -78,23 +78,24 @@ class HistoryFetchTest extends RetentionFleet {
     assertThat(phone.getLog().getPostIds()).isEqualTo(expectedIds);
   }
 
-  @Test
-  void fetchesNoPrunedMessageAgainIfOneOfThreeHoldersCannotReadIt() {
+  @ParameterizedTest
+  @CsvSource({"3, false", "2, false", "1, false", "2, true"})
+  void fetchesNoPrunedMessageAgainIfOneHolderCannotReadIt(int holderCount, boolean hasWrongTimes) {
     setRetention(1, 7);
     postMessages(3);
     List<VerifiedRange> oldRanges = author.getLog().getRanges();
     postMessages(3);
     skipDays(8);
     List<FakeDevice> holders = new ArrayList<>();
-    while (holders.size() < 3) {
+    while (holders.size() < holderCount) {
       holders.add(fleet.addFollower(DeviceClass.LAPTOP));
     }
     FakeFleet.storeRanges(holders, oldRanges);
     FakeDevice follower = laptops.get(1);
     long position = follower.getLog().getAppendPosition();
+    long timeMillis = hasWrongTimes ? getWallTimeMillis() : MessageHeader.MAX_CLOCK;
     FloorResponse.Answer unreadAnswer =
-        new FloorResponse.Answer(
-            true, MessageHeader.MAX_CLOCK, MessageHeader.MAX_CLOCK, null, false, 0);
+        new FloorResponse.Answer(true, timeMillis, timeMillis, null, false, 0);
 
     follower.disconnect();
     fleet.linkToAll(follower, holders);
