@@ -47,6 +47,12 @@ public interface OfferFilter {
   /** Looks for a floor above an awaited message. No peer offers a branch that is wholly pruned. */
   void requestFloor(MemberId author, long sequence);
 
+  /**
+   * Returns whether a post in the owed history of {@code author} must wait for the side branch that
+   * ends at {@code dependency}. {@link #hasOwedHistory} is true until that wait ends.
+   */
+  boolean awaitBranch(MemberId author, Dependency dependency);
+
   /** Reports that a range from {@code sender} was not appended, and names {@code dependency}. */
   void onRangeBlocked(ChannelPeer sender, MemberId author, Dependency dependency);
 }

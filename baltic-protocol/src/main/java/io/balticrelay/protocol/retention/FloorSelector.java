@@ -196,8 +196,8 @@ final class FloorSelector {
 
   /**
    * Adds a pruned floor at the dependency of {@code blocked}, if {@code votes} decide a floor whose
-   * message the log holds. Peers answer with their highest floor only, so the hash is a
-   * placeholder.
+   * message the log holds or has a floor above. Peers answer with their highest floor only, so the
+   * hash is a placeholder.
    *
    * @throws StoreException if a write fails
    */
@@ -209,7 +209,9 @@ final class FloorSelector {
     FeedFloor voted = Objects.requireNonNull(selectVote(votes).floor());
     Dependency dependency = blocked.dependency();
     if (voted.sequence() >= dependency.sequence()
-        && log.contains(voted.getPosition())
+        && (log.contains(voted.getPosition())
+            || (log.isBelowFloor(voted.getPosition())
+                && dependency.timestampMillis() <= voted.timestampMillis()))
         && context.getAuthenticator().isTrusted(voted.credential())) {
       putFloor(
           new FeedFloor(

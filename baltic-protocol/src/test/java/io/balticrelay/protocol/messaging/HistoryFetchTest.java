@@ -2,6 +2,7 @@ package io.balticrelay.protocol.messaging;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.balticrelay.protocol.channel.SyncState;
 import io.balticrelay.protocol.identity.DeviceClass;
 import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.protocol.message.VerifiedRange;
@@ -327,19 +328,24 @@ class HistoryFetchTest extends RetentionFleet {
   }
 
   @Test
-  void fetchesMergeAfterLoweredSinceIfItsHolderCompletesNoComparison() {
+  void holdsMergeAfterLoweredSinceUntilOperatorForgetsTheCoveredBranch() {
     List<Long> mainIds = createMergedFork(2, 3);
     FakeDevice phone = addPhoneThatExcludesHistory(List.of(author));
     author.findLink(phone).filter = frame -> frame instanceof SetStepFrame ? null : frame;
 
     phone.service.setSince(CHANNEL, 0);
+    fleet.advanceTime(120_000);
+    assertThat(phone.getLog().getPostIds()).isEqualTo(mainIds.subList(0, 3));
+    assertThat(phone.getStatus().syncState()).isEqualTo(SyncState.BEHIND);
+
+    phone.service.forgetBacklog(CHANNEL);
     fleet.advanceTime(20_000);
 
     assertThat(phone.getLog().getPostIds()).isEqualTo(mainIds);
   }
 
   @Test
-  void fetchesMergeAfterLoweredSinceIfItsHolderLacksTheCoveredBranch() {
+  void holdsMergeAfterLoweredSinceWhileItsHolderLacksTheCoveredBranch() {
     List<Long> mainIds = createMergedFork(2, 3);
     FakeDevice holder = fleet.addFollower(DeviceClass.LAPTOP);
     holder
@@ -357,14 +363,19 @@ class HistoryFetchTest extends RetentionFleet {
     FakeDevice phone = addPhoneThatExcludesHistory(List.of(holder));
 
     phone.service.setSince(CHANNEL, 0);
+    fleet.advanceTime(600_000);
+    assertThat(phone.getLog().getPostIds()).isEqualTo(mainIds.subList(0, 3));
+    assertThat(phone.getStatus().syncState()).isEqualTo(SyncState.BEHIND);
+
+    fleet.linkDevices(phone, author);
     fleet.advanceTime(10_000);
 
-    assertThat(phone.getLog().getPostIds()).isEqualTo(mainIds);
+    assertThat(phone.getLog().getPostIds()).hasSize(6).endsWith(mainIds.get(3));
     assertThat(phone.getStatus().isCaughtUp()).isTrue();
   }
 
   @Test
-  void fetchesMergeAndLivePostAfterLoweredSinceIfTheCoveredBranchIsNeverSent() {
+  void holdsMergeButNoLivePostAfterLoweredSinceUntilTheCoveredBranchIsSent() {
     List<Long> mainIds = createMergedFork(2, 3);
     long sideId = laptops.get(1).getLog().getPostIds().get(0);
     FakeDevice phone = addPhoneThatExcludesHistory(List.of(author));
@@ -383,7 +394,29 @@ class HistoryFetchTest extends RetentionFleet {
     assertThat(phone.getLog().getPostIds()).contains(liveId);
     fleet.advanceTime(30_000);
 
-    assertThat(phone.getLog().getPostIds()).containsAll(mainIds).doesNotContain(sideId);
+    assertThat(phone.getLog().getPostIds())
+        .containsAll(mainIds.subList(0, 3))
+        .doesNotContain(sideId, mainIds.get(3));
+
+    author.findLink(phone).filter = frame -> frame;
+    fleet.advanceTime(30_000);
+
+    assertThat(phone.getLog().getPostIds()).hasSize(7).endsWith(mainIds.get(3));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3, 4})
+  void fetchesMergeAfterLoweredSinceIfTheCoveredBranchIsPruned(int sideCount) {
+    setRetention(1, 9);
+    List<Long> mainIds = createMergedFork(sideCount, 3);
+    FakeDevice phone = addPhoneThatExcludesHistory(laptops.subList(1, 4));
+    skipDays(3);
+
+    phone.service.setSince(CHANNEL, 0);
+    fleet.advanceTime(10_000);
+
+    assertThat(phone.getLog().getPostIds()).isEqualTo(mainIds);
+    assertThat(phone.getStatus().isCaughtUp()).isTrue();
   }
 
   private FakeDevice addPhoneThatExcludesHistory(List<FakeDevice> holders) {
