@@ -415,8 +415,8 @@ final class FeedMatcher {
               && (isRepeated(header, index, verified)
                   || (verified != null
                       && tombstones != null
-                      && tombstones.containsPost(
-                          feed.getAuthor(), verified.range().posts().get(index))));
+                      && PostCopies.hasTombstone(
+                          tombstones, feed.getAuthor(), verified.range().posts().get(index))));
       header.placements()[index] =
           Placement.encodePlacement(branchIndex, mayBeKnown, isRepeated, kind, arrival);
     }
@@ -433,17 +433,28 @@ final class FeedMatcher {
     return false;
   }
 
-  /** A post of release 0.1.0 has no header to mark. */
-  private boolean hasPossibleRepeat(List<Post> posts, boolean hasRetention) {
+  /** A post of release 0.1.0 has no header to mark, and its retry may be unmarked. */
+  private boolean hasPossibleRepeat(List<Post> posts, boolean hasRetention) throws IOException {
     for (int index = 0; index < posts.size(); index++) {
       MessageHeader header = posts.get(index).header();
       if (header == null
           ? hasRetention || !feed.getFloors().isEmpty()
-          : HeaderExtension.isPossibleRepeat(header)) {
+          : (HeaderExtension.isPossibleRepeat(header) || mayBeRetry(header, posts.get(0)))) {
         return true;
       }
     }
     return false;
+  }
+
+  /**
+   * Returns whether the feed, or the range from {@code first}, may have the key of {@code header}
+   * as an id.
+   */
+  private boolean mayBeRetry(MessageHeader header, Post first) throws IOException {
+    long keyHash = header.keyEpoch() == 0 ? HeaderExtension.getKeyHash(header) : 0;
+    return keyHash != 0
+        && (first.header() == null
+            || !records.getView().findPosts(feed.getAuthor().value(), keyHash, keyHash).isEmpty());
   }
 
   private boolean hasValidPlacements(RecordHeader header, @Nullable Branch previous)
@@ -478,15 +489,21 @@ final class FeedMatcher {
     long postId = header.postIds()[index];
     long digest = header.getPayloadDigest(index);
     List<Post> posts = verified == null ? null : verified.range().posts();
+    long alternateId = posts == null ? postId : PostCopies.getAlternateId(posts.get(index));
     for (int other = 0; other < index; other++) {
-      if (header.postIds()[other] == postId
+      if ((header.postIds()[other] == postId || header.postIds()[other] == alternateId)
           && (posts == null
               ? header.getPayloadDigest(other) == digest
               : posts.get(other).hasSameContent(posts.get(index)))) {
         return true;
       }
     }
-    for (PostRow other : records.getView().findPosts(feed.getAuthor().value(), postId, postId)) {
+    long author = feed.getAuthor().value();
+    List<PostRow> candidates =
+        posts == null
+            ? records.getView().findPosts(author, postId, postId)
+            : PostCopies.findCandidates(records.getView(), author, posts.get(index));
+    for (PostRow other : candidates) {
       if (feed.getBranches().get(other.branch()).getKind() == Branch.Kind.HIDDEN) {
         continue;
       }

@@ -57,7 +57,8 @@ final class HiddenBranchCopier {
     for (int index = 0; index < header.getCount(); index++) {
       boolean isRepeated =
           matcher.isRepeated(header, index, range)
-              || tombstones.containsPost(feed.getAuthor(), range.range().posts().get(index));
+              || PostCopies.hasTombstone(
+                  tombstones, feed.getAuthor(), range.range().posts().get(index));
       header.placements()[index] =
           Placement.encodePlacement(branchIndex, false, isRepeated, Branch.Kind.COPY, arrival);
     }

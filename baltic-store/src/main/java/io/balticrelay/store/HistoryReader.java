@@ -92,7 +92,7 @@ final class HistoryReader {
     Message message = records.readMessage(extent, sequence);
     if (message != null) {
       Post post = message.getPost();
-      List<PostRow> rows = view.findPosts(extent.getAuthor(), post.id(), post.id());
+      List<PostRow> rows = PostCopies.findCandidates(view, extent.getAuthor(), post);
       for (PostRow row : rows) {
         Extent other = view.getExtent(row.author(), row.branch(), row.sequence());
         if (other.isDelivered()
@@ -151,7 +151,7 @@ final class HistoryReader {
     }
     Post post = message.getPost();
     List<Branch> branches = index.copyFeed(position.author()).getBranches();
-    for (PostRow row : view.findPosts(position.author().value(), post.id(), post.id())) {
+    for (PostRow row : PostCopies.findCandidates(view, position.author().value(), post)) {
       Message copy =
           row.position() < endPosition && branches.get(row.branch()).getKind() != Branch.Kind.HIDDEN
               ? readCopy(row, post)
