@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.balticrelay.node.identity.Authority;
 import io.balticrelay.node.identity.DeviceIdentity;
 import io.balticrelay.protocol.identity.DeviceClass;
-import io.balticrelay.testing.ExpectedFailure;
+import io.balticrelay.protocol.membership.MembershipConfig.Reachability;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -62,17 +62,36 @@ class FloorOrderTest {
   }
 
   @Test
-  @ExpectedFailure("a header of an earlier release inherits no dependencies, so timestamps decide")
   void ordersMessagesOfAnEarlierReleaseAboveTwoFloorsAgainstTheirTimestamps() throws Exception {
+    // A holder excludes only what it had before since, so that must be later than its start.
+    long sinceMillis = System.currentTimeMillis() + 3_600_000;
+    NodeBuilder holderBuilder =
+        deployment.createBuilder("source").setReachability(Reachability.PUBLIC);
+    author = new LogFixture(deployment.getDataDirectory("source"), identity);
     author.signMessages("chat", 1);
-    author.signWithoutDependencies("chat", 900);
+    author.signWithoutDependencies("chat", sinceMillis + 900);
     author.signMessages("jobs", 2);
-    author.signWithoutDependencies("jobs", 3);
+    author.signWithoutDependencies("jobs", sinceMillis + 3);
+    author.storeMessages("chat", "jobs");
+    BalticNode holder = deployment.startNode(holderBuilder.addChannel("chat").addChannel("jobs"));
+    NodeBuilder builder =
+        deployment
+            .createBuilder("device")
+            .addContact(awaitResult(holder.getStatus()).addresses().get(0));
     for (String channel : List.of("chat", "jobs")) {
-      author.storeExcludedFloor(channel, 0);
-      author.storeLastRange(channel);
+      builder.addChannel(channel, ChannelOptions.DEFAULT.withSince(sinceMillis));
     }
-    assertThat(readDeviceStream()).containsExactly("900", "3");
+
+    Subscription subscription = deployment.startNode(builder).subscribeAll(Cursor.START);
+    List<Long> timestamps = new ArrayList<>();
+    while (timestamps.size() < 2) {
+      awaitResult(subscription.readNext()).stream()
+          .map(Message::timestampMillis)
+          .filter(timestamp -> timestamp > sinceMillis)
+          .forEach(timestamps::add);
+    }
+
+    assertThat(timestamps).containsExactly(sinceMillis + 900, sinceMillis + 3);
   }
 
   @Test

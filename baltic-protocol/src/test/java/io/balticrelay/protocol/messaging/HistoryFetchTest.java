@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.balticrelay.protocol.channel.SyncState;
 import io.balticrelay.protocol.identity.DeviceClass;
+import io.balticrelay.protocol.message.Hash;
+import io.balticrelay.protocol.message.HeaderExtension;
 import io.balticrelay.protocol.message.MessageHeader;
+import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.message.VerifiedRange;
 import io.balticrelay.protocol.reconciliation.ResponseFrame;
 import io.balticrelay.protocol.reconciliation.SetStepFrame;
@@ -417,6 +420,38 @@ class HistoryFetchTest extends RetentionFleet {
 
     assertThat(phone.getLog().getPostIds()).isEqualTo(mainIds);
     assertThat(phone.getStatus().isCaughtUp()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void excludesHistoryOnlyBelowMessageWithCompleteFrontier(boolean isFrontierComplete) {
+    skipDays(1);
+    VerifiedRange last = null;
+    List<Long> postIds = new ArrayList<>();
+    for (int sequence = 1; sequence <= 2; sequence++) {
+      MessageHeader header =
+          HeaderExtension.setFrontier(
+              new MessageHeader(getWallTimeMillis(), getWallTimeMillis(), List.of()),
+              List.of(),
+              List.of(),
+              isFrontierComplete);
+      Post post = fleet.createPost(10).withHeader(header);
+      last =
+          author.authenticator.signPosts(
+              sequence, last == null ? Hash.ZERO : last.getLastHash(), List.of(post));
+      postIds.add(post.id());
+      FakeFleet.storeRanges(laptops, List.of(last));
+      skipMillis(3_600_000);
+      skipDays(2);
+    }
+    FakeDevice phone = fleet.addFollower(DeviceClass.PHONE);
+    phone.service.setSince(CHANNEL, getWallTimeMillis() - 3 * DAY_MILLIS);
+
+    fleet.linkToAll(phone, laptops);
+    fleet.advanceTime(10_000);
+
+    assertThat(phone.getLog().getPostIds())
+        .isEqualTo(postIds.subList(isFrontierComplete ? 1 : 0, 2));
   }
 
   private FakeDevice addPhoneThatExcludesHistory(List<FakeDevice> holders) {
