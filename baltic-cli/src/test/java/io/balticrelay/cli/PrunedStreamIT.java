@@ -12,6 +12,7 @@ import io.balticrelay.protocol.identity.DeviceClass;
 import io.balticrelay.protocol.message.FeedFloor;
 import io.balticrelay.protocol.message.Hash;
 import io.balticrelay.protocol.message.Post;
+import io.balticrelay.protocol.message.VerifiedRange;
 import io.balticrelay.protocol.port.ChannelLog;
 import io.balticrelay.store.DiskStore;
 import java.io.IOException;
@@ -31,7 +32,7 @@ class PrunedStreamIT {
   @Test
   void endsStreamsAtGapAndResumesAfterIt(@TempDir Path directory) throws Exception {
     try (ProcessFleet fleet = new ProcessFleet(directory)) {
-      writeLogWithGap(fleet.enrollDevice("phone"));
+      writeLogWithGap(fleet.enrollDevice("phone"), false);
       TestClient client = fleet.startNode("phone", "--offline", "--follow", CHANNEL).client();
 
       for (String path : List.of("/v1/messages", "/v1/channels/" + CHANNEL + "/messages")) {
@@ -68,6 +69,25 @@ class PrunedStreamIT {
     }
   }
 
+  @Test
+  void deliversBackfillOnlyOnRequest(@TempDir Path directory) throws Exception {
+    try (ProcessFleet fleet = new ProcessFleet(directory)) {
+      writeLogWithGap(fleet.enrollDevice("phone"), true);
+      TestClient client = fleet.startNode("phone", "--offline", "--follow", CHANNEL).client();
+      String path = "/v1/channels/" + CHANNEL + "/messages?after=3";
+
+      assertThat(client.sendRequest("GET", path).body()).isBlank();
+      JsonNode message =
+          TestClient.parseJson(client.sendRequest("GET", path + "&backfill=true").body());
+      assertThat(message.path("sequence").asInt()).isEqualTo(2);
+      assertThat(message.path("backfill").asBoolean()).isTrue();
+      assertThat(
+              fleet.runSuccessfully(
+                  "tail", "--data", "phone", CHANNEL, "--after", "3", "--backfill"))
+          .contains("(backfill)");
+    }
+  }
+
   /** The JDK's clients do not expose trailers. */
   private static String readRawResponse(Path dataDirectory, String path) throws IOException {
     InetSocketAddress address =
@@ -84,7 +104,7 @@ class PrunedStreamIT {
     }
   }
 
-  private static void writeLogWithGap(Path dataDirectory) throws IOException {
+  private static void writeLogWithGap(Path dataDirectory, boolean hasBackfill) throws IOException {
     DeviceIdentity author = Authority.fromSeed(1).enrollDevice(DeviceClass.PHONE);
     ChannelId channel = ChannelId.fromName(CHANNEL);
     Hash floorHash = new Hash(1, 2, 3, 4);
@@ -95,11 +115,19 @@ class PrunedStreamIT {
             Runnable::run,
             Runnable::run)) {
       ChannelLog log = store.openLog(channel);
-      log.appendRange(
-          author.signRange(channel, 1, Hash.ZERO, List.of(new Post(1, ByteBuffer.allocate(1)))));
-      log.addFloor(new FeedFloor(author.getCredential(), 10, floorHash, 0), true);
+      VerifiedRange first =
+          author.signRange(channel, 1, Hash.ZERO, List.of(new Post(1, ByteBuffer.allocate(1))));
+      log.appendRange(first);
+      FeedFloor floor = new FeedFloor(author.getCredential(), 10, floorHash, 0);
+      log.addFloor(floor, true);
       log.appendRange(
           author.signRange(channel, 11, floorHash, List.of(new Post(11, ByteBuffer.allocate(1)))));
+      if (hasBackfill) {
+        log.addFloor(floor.withReason(FeedFloor.Reason.PRUNED), false);
+        log.appendRange(
+            author.signRange(
+                channel, 2, first.getLastHash(), List.of(new Post(2, ByteBuffer.allocate(1)))));
+      }
     }
   }
 }

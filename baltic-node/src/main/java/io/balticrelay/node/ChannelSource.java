@@ -1,5 +1,6 @@
 package io.balticrelay.node;
 
+import io.balticrelay.store.Arrival;
 import io.balticrelay.store.ChannelReader;
 import io.balticrelay.store.PrunedOffsetException;
 import io.balticrelay.store.StoredMessage;
@@ -57,7 +58,8 @@ final class ChannelSource implements MessageSource {
 
   /** Offset 0 stands for the oldest message that retention has kept. */
   @Override
-  public Batch readBatch(Cursor cursor, int maxCount, int maxPayloadBytes) {
+  public Batch readBatch(
+      Cursor cursor, int maxCount, int maxPayloadBytes, boolean includesBackfill) {
     ChannelReader reader = readerSupplier.get();
     List<Message> messages = new ArrayList<>();
     Cursor end = cursor;
@@ -100,7 +102,8 @@ final class ChannelSource implements MessageSource {
       servedOffsets.recordMessages(name, stored);
       for (StoredMessage message : stored) {
         Cursor next = new Cursor(message.offset(), message.prefixHash());
-        if (!messageFactory.addMessage(messages, name, message, next)) {
+        if ((includesBackfill || message.arrival() != Arrival.BACKFILL)
+            && !messageFactory.addMessage(messages, name, message, next, false)) {
           return new Batch(messages, end, Remainder.NONE);
         }
         end = next;

@@ -8,6 +8,7 @@ import io.balticrelay.protocol.delivery.StreamMerger;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.port.StoreException;
+import io.balticrelay.store.Arrival;
 import io.balticrelay.store.ChannelReader;
 import io.balticrelay.store.PrunedOffsetException;
 import io.balticrelay.store.StoredMessage;
@@ -68,7 +69,8 @@ final class DeviceStream {
   /** Returns the source of one subscription. */
   MessageSource createSource(StreamStart streamStart) {
     ReaderState state = new ReaderState();
-    return (cursor, maxCount, maxPayloadBytes) -> {
+    return (cursor, maxCount, maxPayloadBytes, includesBackfill) -> {
+      state.includesBackfill = includesBackfill;
       try {
         Selection selection = useLog((log, names) -> selectRecords(log, names, cursor, maxCount));
         state.isAtStart = (state.isAtStart || cursor.offset() == 0) && streamStart.beginRead();
@@ -273,7 +275,13 @@ final class DeviceStream {
               return new Batch(List.of(), cursor, Remainder.AVAILABLE);
             });
       }
-      if (unmarkedGaps.get(index) && !(state.isAtStart && messages.isEmpty())) {
+      boolean isOvertaken = (record.flags() & IndexRecord.OVERTAKEN_FLAG) != 0;
+      boolean isGapReported =
+          (record.flags() & IndexRecord.REPORTED_FLAG) != 0
+              && stored != null
+              && !state.includesBackfill
+              && record.offset() > state.historyEnds.getOrDefault(record.channel(), 0L);
+      if ((unmarkedGaps.get(index) || isGapReported) && !(state.isAtStart && messages.isEmpty())) {
         if (index > 0) {
           return new Batch(messages, end, Remainder.AVAILABLE);
         } else if (!cursor.isGapMarked()) {
@@ -283,7 +291,8 @@ final class DeviceStream {
       Cursor next = new Cursor(offset, hash, prunedCount);
       if (stored != null
           && name != null
-          && !messageFactory.addMessage(messages, name, stored, next)) {
+          && (state.includesBackfill || !(isOvertaken || stored.arrival() == Arrival.BACKFILL))
+          && !messageFactory.addMessage(messages, name, stored, next, isOvertaken)) {
         return new Batch(messages, end, Remainder.NONE);
       }
       end = next;
@@ -454,6 +463,7 @@ final class DeviceStream {
 
   /** What a subscription that began at {@link Cursor#START} need not be told. */
   private static final class ReaderState {
+    boolean includesBackfill;
     boolean isAtStart;
     long startPrunedCount;
     Map<ChannelId, Long> historyEnds = Map.of();

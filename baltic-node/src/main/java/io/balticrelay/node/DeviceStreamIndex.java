@@ -258,6 +258,7 @@ final class DeviceStreamIndex implements Closeable {
    * @param payloadBytes {@link StreamEntry#GAP} for a gap
    * @param channelHash the prefix hash of the channel's stream at {@code offset}
    * @param streamHash the prefix hash of the device stream at this record
+   * @param flags stored in the high bits of {@code payloadBytes}; a gap has none
    */
   record IndexRecord(
       ChannelId channel,
@@ -265,8 +266,15 @@ final class DeviceStreamIndex implements Closeable {
       MemberId author,
       int payloadBytes,
       int channelHash,
-      int streamHash) {
-    static IndexRecord fromEntry(StreamEntry entry, int previousStreamHash) {
+      int streamHash,
+      int flags) {
+    /** Marks a result of {@link OvertakenMessages}. */
+    static final int OVERTAKEN_FLAG = 1 << 30;
+
+    /** Marks an overtaken message at which readers that skip it are told of a gap. */
+    static final int REPORTED_FLAG = 1 << 29;
+
+    static IndexRecord fromEntry(StreamEntry entry, int flags, int previousStreamHash) {
       long hash = Identifiers.mixBits(entry.channel().value() + entry.offset());
       hash = Identifiers.mixBits(hash + ((long) entry.tag() << Integer.SIZE) + entry.prefixHash());
       return new IndexRecord(
@@ -275,7 +283,8 @@ final class DeviceStreamIndex implements Closeable {
           entry.author(),
           entry.payloadBytes(),
           entry.prefixHash(),
-          previousStreamHash + (int) hash);
+          previousStreamHash + (int) hash,
+          flags);
     }
 
     boolean isGap() {
@@ -283,18 +292,18 @@ final class DeviceStreamIndex implements Closeable {
     }
 
     static IndexRecord readFrom(ByteBuffer source) {
+      ChannelId channel = new ChannelId(source.getLong());
+      long offset = source.getLong();
+      MemberId author = new MemberId(source.getLong());
+      int sizeWord = source.getInt();
+      int flags = sizeWord < 0 ? 0 : sizeWord & (OVERTAKEN_FLAG | REPORTED_FLAG);
       return new IndexRecord(
-          new ChannelId(source.getLong()),
-          source.getLong(),
-          new MemberId(source.getLong()),
-          source.getInt(),
-          source.getInt(),
-          source.getInt());
+          channel, offset, author, sizeWord ^ flags, source.getInt(), source.getInt(), flags);
     }
 
     void writeTo(ByteBuffer target) {
       target.putLong(channel.value()).putLong(offset).putLong(author.value());
-      target.putInt(payloadBytes).putInt(channelHash).putInt(streamHash);
+      target.putInt(payloadBytes | flags).putInt(channelHash).putInt(streamHash);
     }
   }
 }

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +35,7 @@ final class DeviceStreamLog {
 
   private final DeviceStreamIndex index;
   private final StoreStreams streams;
+  private final Set<ChannelId> channelsWithOvertakenMessages = new HashSet<>();
   private final Random random;
   private StreamMerger merger;
   private Set<ChannelId> channels = Set.of();
@@ -205,8 +207,17 @@ final class DeviceStreamLog {
 
   private void appendEntries(List<StreamEntry> entries) throws IOException {
     List<IndexRecord> records = new ArrayList<>();
+    OvertakenMessages overtaken = new OvertakenMessages(streams, merger, channels, entries);
     for (StreamEntry entry : entries) {
-      IndexRecord record = IndexRecord.fromEntry(entry, lastStreamHash);
+      int flags = 0;
+      if (overtaken.isOvertaken(records.size())) {
+        flags =
+            IndexRecord.OVERTAKEN_FLAG
+                | (channelsWithOvertakenMessages.add(entry.channel())
+                    ? IndexRecord.REPORTED_FLAG
+                    : 0);
+      }
+      IndexRecord record = IndexRecord.fromEntry(entry, flags, lastStreamHash);
       records.add(record);
       lastStreamHash = record.streamHash();
     }

@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param isAuthorRevoked whether the author was known to be revoked when the message was read
  * @param authorName the name that the authority has signed, or null if there is none or it has not
  *     arrived yet
+ * @param isBackfill whether it has arrived after later messages of its author: after a lowered
+ *     {@code since}, or see {@link Subscription#setBackfill}
  */
 public record Message(
     Cursor cursor,
@@ -26,10 +28,35 @@ public record Message(
     long offset,
     @Nullable Long timestampMillis,
     boolean isAuthorRevoked,
-    @Nullable String authorName) {
+    @Nullable String authorName,
+    boolean isBackfill) {
+  /** Creates a message that is no backfill. */
+  public Message(
+      Cursor cursor,
+      MessageId id,
+      long sequence,
+      ByteBuffer payload,
+      String channel,
+      long offset,
+      @Nullable Long timestampMillis,
+      boolean isAuthorRevoked,
+      @Nullable String authorName) {
+    this(
+        cursor,
+        id,
+        sequence,
+        payload,
+        channel,
+        offset,
+        timestampMillis,
+        isAuthorRevoked,
+        authorName,
+        false);
+  }
+
   /** The constructor of release 0.1.0. The channel name is empty. */
   public Message(Cursor cursor, MessageId id, long sequence, ByteBuffer payload) {
-    this(cursor, id, sequence, payload, "", cursor.offset(), null, false, null);
+    this(cursor, id, sequence, payload, "", cursor.offset(), null, false, null, false);
   }
 
   /** Returns whether the message is in no stream yet, because its predecessors have not arrived. */

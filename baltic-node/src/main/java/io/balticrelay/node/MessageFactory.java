@@ -2,6 +2,7 @@ package io.balticrelay.node;
 
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.MessageHeader;
+import io.balticrelay.store.Arrival;
 import io.balticrelay.store.StoredMessage;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -35,26 +36,37 @@ final class MessageFactory {
     if (stored.offset() > 0) {
       servedOffsets.recordMessages(channel, List.of(stored));
     }
-    return addMessage(output, channel, stored, new Cursor(stored.offset(), stored.prefixHash()));
+    return addMessage(
+        output, channel, stored, new Cursor(stored.offset(), stored.prefixHash()), false);
   }
 
   /**
    * Adds the message to {@code output}, unless it is invalid in its private channel.
    *
+   * @param isOvertaken whether the device stream has delivered a successor in another channel
    * @return false if it cannot be decrypted yet, so that a stream must stop before it
    */
-  boolean addMessage(List<Message> output, String channel, StoredMessage stored, Cursor cursor) {
+  boolean addMessage(
+      List<Message> output,
+      String channel,
+      StoredMessage stored,
+      Cursor cursor,
+      boolean isOvertaken) {
     Plaintext plaintext = privateChannels.openMessage(channel, stored);
     ByteBuffer payload = plaintext.payload();
     if (payload != null) {
       servedOffsets.recordOffset(channel, stored.offset());
-      output.add(createMessage(channel, stored, cursor, payload));
+      output.add(createMessage(channel, stored, cursor, payload, isOvertaken));
     }
     return !plaintext.isPending();
   }
 
   private Message createMessage(
-      String channel, StoredMessage stored, Cursor cursor, ByteBuffer payload) {
+      String channel,
+      StoredMessage stored,
+      Cursor cursor,
+      ByteBuffer payload,
+      boolean isOvertaken) {
     MessageHeader header = stored.header();
     return new Message(
         cursor,
@@ -65,6 +77,9 @@ final class MessageFactory {
         stored.offset(),
         header == null ? null : header.timestampMillis(),
         isRevoked.test(stored.author()),
-        authorNames.findName(stored.author()));
+        authorNames.findName(stored.author()),
+        isOvertaken
+            || stored.arrival() == Arrival.BACKFILL
+            || stored.arrival() == Arrival.REQUESTED);
   }
 }

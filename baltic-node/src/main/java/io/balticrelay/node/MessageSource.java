@@ -8,9 +8,10 @@ interface MessageSource {
   /**
    * Reads after {@code cursor}. The first message may exceed {@code maxPayloadBytes}.
    *
+   * @param includesBackfill see {@link Subscription#setBackfill}
    * @throws BalticException if {@code cursor} is no position in the stream
    */
-  Batch readBatch(Cursor cursor, int maxCount, int maxPayloadBytes);
+  Batch readBatch(Cursor cursor, int maxCount, int maxPayloadBytes, boolean includesBackfill);
 
   static BalticException createMismatchException(String cause) {
     return new BalticException(

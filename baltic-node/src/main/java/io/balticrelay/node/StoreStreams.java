@@ -9,6 +9,7 @@ import io.balticrelay.protocol.message.Dependency;
 import io.balticrelay.protocol.message.FeedFloor;
 import io.balticrelay.protocol.message.HeaderExtension;
 import io.balticrelay.protocol.message.MessageHeader;
+import io.balticrelay.store.Arrival;
 import io.balticrelay.store.ChannelReader;
 import io.balticrelay.store.DiskStore;
 import io.balticrelay.store.ReadErrorTimeout;
@@ -30,6 +31,7 @@ final class StoreStreams implements ChannelStreams {
   private final IncompleteChannels incompleteChannels;
   private final PrivateChannels privateChannels;
   private final Set<ChannelId> channelsAwaitingKey = ConcurrentHashMap.newKeySet();
+  private final Set<ChannelId> channelsWithRecoveredMessages = ConcurrentHashMap.newKeySet();
   private final Map<ChannelId, StoredMessage> blockingMessages = new ConcurrentHashMap<>();
   private final Map<ChannelId, Long> versions = new ConcurrentHashMap<>();
 
@@ -182,7 +184,12 @@ final class StoreStreams implements ChannelStreams {
     Map<Long, Set<Dependency>> repeatDependencies = reader.findRepeatDependencies(messages);
     Map<MemberId, Long> lastSequences = new HashMap<>();
     for (StoredMessage message : messages) {
-      if (name != null && privateChannels.isPending(name, message)) {
+      // Backfill waits for no key and no dependency, or it would delay readers that skip it.
+      boolean isBackfill = message.arrival() == Arrival.BACKFILL;
+      if (message.arrival() == Arrival.RECOVERED) {
+        channelsWithRecoveredMessages.add(channel);
+      }
+      if (name != null && !isBackfill && privateChannels.isPending(name, message)) {
         channelsAwaitingKey.add(channel);
         blockingMessages.put(channel, message);
         incrementVersion(channel);
@@ -196,6 +203,10 @@ final class StoreStreams implements ChannelStreams {
               message.sequence(),
               message.toPost(),
               message.prefixHash());
+      if (isBackfill) {
+        entries.add(entry.withDependencies(List.of(), true));
+        continue;
+      }
       List<Dependency> dependencies = entry.dependencies();
       Set<Dependency> inherited = repeatDependencies.getOrDefault(message.offset(), Set.of());
       if (!inherited.isEmpty()) {
@@ -219,6 +230,24 @@ final class StoreStreams implements ChannelStreams {
               HeaderExtension.isFrontierComplete(header)));
     }
     return entries;
+  }
+
+  /**
+   * Returns whether {@code entry}, a result of {@link #readEntries}, has {@link Arrival#RECOVERED}.
+   */
+  boolean isRecovered(StreamEntry entry) {
+    ChannelReader.IndexedMessage message =
+        channelsWithRecoveredMessages.contains(entry.channel())
+            ? getReader(entry.channel()).findIndexedMessage(entry.offset())
+            : null;
+    return message != null && message.arrival() == Arrival.RECOVERED;
+  }
+
+  /** Returns the direct and the inherited dependencies of {@code header}. */
+  List<Dependency> getFrontier(MemberId author, MessageHeader header) {
+    List<Dependency> dependencies = new ArrayList<>(HeaderExtension.getDependencies(header));
+    dependencies.addAll(HeaderExtension.getInheritedDependencies(header));
+    return privateChannels.resolveAliases(author, dependencies);
   }
 
   @Override

@@ -40,7 +40,9 @@ class HistoryFloorTest {
       assertThat(awaitResult(phone.getHistoryFloor(CHANNEL)).sinceMillis()).isEqualTo(sinceMillis);
 
       awaitResult(phone.followChannel(CHANNEL, ChannelOptions.DEFAULT.withSince(0)));
-      assertThat(decodePayloads(readMessages(stream, 2))).containsExactly("old1", "old2");
+      List<Message> history = readMessages(stream, 2);
+      assertThat(decodePayloads(history)).containsExactly("old1", "old2");
+      assertThat(history).allMatch(Message::isBackfill);
       saveMessages(author, "new3");
       assertThat(decodePayloads(readMessages(stream, 1))).containsExactly("new3");
     }

@@ -176,7 +176,7 @@ public final class ChannelReader {
   }
 
   /** What the index knows of a message without a read of its record. */
-  public record IndexedMessage(MemberId author, long sequence, int prefixHash) {}
+  public record IndexedMessage(MemberId author, long sequence, int prefixHash, Arrival arrival) {}
 
   /** Returns null unless a message, which may be damaged, has {@code offset}. */
   public @Nullable IndexedMessage findIndexedMessage(long offset) {
@@ -193,7 +193,8 @@ public final class ChannelReader {
                       new IndexedMessage(
                           new MemberId(extent.getAuthor()),
                           extent.getSequence(offset),
-                          view.getPrefixHash(offset)));
+                          view.getPrefixHash(offset),
+                          extent.getArrival()));
             })
         .orElse(null);
   }

@@ -29,6 +29,7 @@ final class MessagePrinter {
             + " "
             + message.path("authorName").asText(message.path("author").asText())
             + (message.path("authorRevoked").asBoolean() ? "(revoked)" : "")
+            + (message.path("backfill").asBoolean() ? "(backfill)" : "")
             + (message.path("preview").asBoolean() ? "(preview) " : " ");
     output.write(head.getBytes(StandardCharsets.UTF_8));
     output.write(escapePayload(payload));

@@ -62,11 +62,19 @@ public final class TailCommand implements Callable<Integer> {
       description = "Keep printing new messages.")
   boolean follows;
 
+  @Option(
+      names = "--backfill",
+      description = "Also print pruned messages that have turned up after their successors.")
+  boolean includesBackfill;
+
   @Override
   public Integer call() throws IOException {
     ApiClient client = ApiClient.forDataDirectory(data.directory);
     String path =
-        (channel == null ? "/v1" : ApiClient.getChannelPath(channel)) + "/messages?follow=";
+        (channel == null ? "/v1" : ApiClient.getChannelPath(channel))
+            + "/messages?"
+            + (includesBackfill ? "backfill=true&" : "")
+            + "follow=";
     String position =
         ApiClient.formatParameter("cursor", cursor)
             + ApiClient.formatParameter("after", afterOffset)

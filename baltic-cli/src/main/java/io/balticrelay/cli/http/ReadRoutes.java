@@ -28,7 +28,7 @@ final class ReadRoutes {
   void addRoutes(Router router) {
     router.addRoute(
         "GET",
-        "/v1/channels/{channel}/messages?cursor&after&after_id&follow",
+        "/v1/channels/{channel}/messages?cursor&after&after_id&follow&backfill",
         (exchange, path) ->
             streamMessages(
                 exchange,
@@ -37,7 +37,7 @@ final class ReadRoutes {
                 getFloorHeaders(path.get(0))));
     router.addRoute(
         "GET",
-        "/v1/messages?cursor&follow",
+        "/v1/messages?cursor&follow&backfill",
         (exchange, path) ->
             streamMessages(
                 exchange,
@@ -72,8 +72,15 @@ final class ReadRoutes {
       CompletableFuture<Map<String, Long>> headers) {
     StreamFormat format = StreamFormat.fromAcceptHeader(exchange.getAcceptedTypes());
     boolean follows = exchange.getBooleanParameter("follow", format == StreamFormat.EVENTS);
+    boolean includesBackfill = exchange.getBooleanParameter("backfill", false);
+    Supplier<Subscription> configuredFactory =
+        () -> {
+          Subscription subscription = subscriptionFactory.get();
+          subscription.setBackfill(includesBackfill);
+          return subscription;
+        };
     new MessageStream(
-            exchange, subscriptionFactory, format, isChannelStream, follows, budget, batchExecutor)
+            exchange, configuredFactory, format, isChannelStream, follows, budget, batchExecutor)
         .startResponse(headers);
   }
 

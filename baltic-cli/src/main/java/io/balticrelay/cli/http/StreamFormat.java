@@ -72,6 +72,9 @@ enum StreamFormat {
     head.append("\",\"sequence\":").append(message.sequence());
     head.append(",\"timestamp\":").append(message.timestampMillis());
     head.append(",\"authorRevoked\":").append(message.isAuthorRevoked());
+    if (message.isBackfill()) {
+      head.append(",\"backfill\":true");
+    }
     String authorName = message.authorName();
     if (authorName != null) {
       head.append(",\"authorName\":\"");
