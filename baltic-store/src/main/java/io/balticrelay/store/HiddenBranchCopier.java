@@ -1,5 +1,8 @@
 package io.balticrelay.store;
 
+import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.message.Dependency;
 import io.balticrelay.protocol.message.Hash;
 import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.protocol.message.MessageRange;
@@ -9,6 +12,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,13 +37,23 @@ final class HiddenBranchCopier {
     return !listPendingCopies(sinceMillis).isEmpty();
   }
 
-  /** Returns null if no copy is pending, or if its source is damaged. */
-  FeedMatcher.@Nullable AppendPlan planCopy(long sinceMillis, Tombstones tombstones)
+  /** Returns null if no copy is pending, or if the next is damaged or merges an awaited branch. */
+  FeedMatcher.@Nullable AppendPlan planCopy(
+      ChannelId channel,
+      long sinceMillis,
+      Tombstones tombstones,
+      BiPredicate<MemberId, Dependency> isBranchAwaited)
       throws IOException {
     PendingCopy copy = findPendingCopy(sinceMillis);
     VerifiedRange range = copy == null ? null : readRange(copy);
     if (copy == null || range == null) {
       return null;
+    }
+    for (Dependency dependency :
+        matcher.findUnheldDependencies(channel, range.range().posts().get(0))) {
+      if (isBranchAwaited.test(feed.getAuthor(), dependency)) {
+        return null;
+      }
     }
     Branch target = copy.target();
     Branch next = target == null ? copy.source() : target;

@@ -4,8 +4,10 @@ import static io.balticrelay.store.TestMessage.BOB;
 import static io.balticrelay.store.TestMessage.CAROL;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.balticrelay.protocol.message.Dependency;
 import io.balticrelay.protocol.message.FeedFloor;
 import io.balticrelay.protocol.message.FeedPosition;
+import io.balticrelay.protocol.message.MessageHeader;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -179,6 +181,29 @@ class HiddenBranchTest extends SmallStoreFixture {
 
     assertDelivered(5L, 1L, 2L, 3L, 4L);
     assertThat(store.getLog().getHeads()).containsExactly(feed.get(4).getPosition());
+  }
+
+  @Test
+  void holdsCopyOfMergeUntilItsSideBranchArrives() {
+    TestMessage side = TestMessage.createAt(CAROL, null, 100, 1);
+    MessageHeader header =
+        new MessageHeader(
+            3, 3, List.of(new Dependency(TestStore.CHANNEL, 1, side.post().getTag())));
+    TestMessage merge =
+        TestMessage.create(CAROL, feed.get(1), feed.get(2).post().withHeader(header));
+    store.getLog().addFloor(merge.toFloor().withReason(FeedFloor.Reason.EXCLUDED), false);
+    store.getLog().setHiddenFloorTest(floor -> true);
+    store.getLog().setAwaitedBranchTest((author, dependency) -> true);
+    store.appendSingly(List.of(feed.get(0), feed.get(1), merge));
+
+    for (int index = 0; index < 3; index++) {
+      assertThat(store.getLog().deliverHiddenMessages(0)).isEqualTo(index < 2);
+    }
+    assertThat(store.getLog().hasHiddenMessages(0)).isTrue();
+    store.appendSingly(List.of(side));
+    deliverHiddenMessages();
+
+    assertDelivered(1L, 2L, 100L, 3L);
   }
 
   private void addHiddenFloor() {

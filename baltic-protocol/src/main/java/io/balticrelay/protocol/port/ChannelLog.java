@@ -2,6 +2,7 @@ package io.balticrelay.protocol.port;
 
 import io.balticrelay.protocol.identity.Credential;
 import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.message.Dependency;
 import io.balticrelay.protocol.message.FeedFloor;
 import io.balticrelay.protocol.message.FeedPosition;
 import io.balticrelay.protocol.message.Hash;
@@ -13,6 +14,7 @@ import io.balticrelay.protocol.message.SetSummary;
 import io.balticrelay.protocol.message.VerifiedRange;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -98,6 +100,12 @@ public interface ChannelLog {
    * accepts. Hidden messages are served to peers, and have no offsets.
    */
   default void setHiddenFloorTest(Predicate<FeedFloor> isHiddenFloor) {}
+
+  /**
+   * Makes {@link #deliverHiddenMessages} stop at a merge of a missing branch that {@code isAwaited}
+   * accepts.
+   */
+  default void setAwaitedBranchTest(BiPredicate<MemberId, Dependency> isAwaited) {}
 
   /** Returns whether {@link #deliverHiddenMessages} has work left, or a read has failed. */
   default boolean hasHiddenMessages(long sinceMillis) {
