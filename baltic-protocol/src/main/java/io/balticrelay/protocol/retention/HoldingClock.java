@@ -103,6 +103,16 @@ final class HoldingClock {
     return new Reading(uptimeMillis, isConfirmed ? uptimeMillis + stoppedMillis : 0);
   }
 
+  /** Returns the reading that a confirmation of the wall clock would give. It is no lower bound. */
+  Reading estimateReading() {
+    long uptimeMillis = getUptimeMillis();
+    return isConfirmed || !hasOrigin
+        ? getReading()
+        : new Reading(
+            uptimeMillis,
+            Math.max(uptimeMillis + stoppedMillis, getWallTimeMillis() - originMillis));
+  }
+
   /**
    * Durably forgets the wall clock's origin if that clock has jumped, so that no later process
    * counts the jump either. A suspension that stops the monotonic clock looks the same.
