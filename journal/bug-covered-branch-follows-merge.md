@@ -10,3 +10,5 @@
 - **Limit:** The order is still wrong if the side branch arrives after that wait has ended.
 - **Tests:** In `HistoryFetchTest`, `fetches*CoveredBranchBeforeItsMergeAfterLoweredSince` show the order. Three `fetchesMerge*AfterLoweredSince*` tests show the end of the wait:
   the holder completes no comparison, lacks the branch, or never sends it.
+
+Superseded in part by [backfill.md](backfill.md).

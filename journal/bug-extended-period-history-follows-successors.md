@@ -6,3 +6,5 @@
 - **Fix.** It uses the shortest period, as for messages with a clock.
 - **Cost.** None.
 - **Test.** `FloorReasonTest#fetchesUntimedHistoryAfterSuccessorsOnlyIfUnexpiredOnHolder`.
+
+Superseded in part by [backfill.md](backfill.md).

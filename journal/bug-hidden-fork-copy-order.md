@@ -7,3 +7,5 @@
 - **Cost:** Further reads while a feed has several branches to copy.
 - **Limit, by reading:** The copy does not wait for a side branch that has not been fetched yet.
 - **Test:** `HiddenBranchTest#deliversLongerSideBranchBeforeLaterPostsOfShorterOne`; the script `retention/hidden_fork_copy_order`.
+
+Superseded in part by [backfill.md](backfill.md).

@@ -8,3 +8,5 @@
 - **Still open:** the match is in memory, so a restart between the fetch and the drop repeats the post. So does a retry that is signed
   while no holder of the original is in reach.
 - **Test:** `RecoveredOrderTest#dropsRetryOfARecoveredPostOfTheFirstRelease`, and `scripts/bugs/operator/legacy_retry_repeats_post.py`.
+
+Superseded in part by [backfill.md](backfill.md).

@@ -13,3 +13,5 @@
 - **Tests.** `FloorOrderTest#holdsMessageForDependencyOfExcludedPredecessor`, `FrontierTest#postRepeatsTheDependenciesOfItsPredecessor`.
   The old rule has two expected failures: `CrossChannelEvidenceTest#deviceStreamOrdersAuthorOf34ChannelsAboveSince`, which passes with 33 channels, and
   `FloorOrderTest#ordersMessagesOfAnEarlierReleaseAboveTwoFloorsAgainstTheirTimestamps`.
+
+Superseded in part by [backfill.md](backfill.md).

@@ -8,3 +8,5 @@
 - **Fix:** A poll omits such an answer if two other holders have read the message. One would let a faulty member hide a fork.
 - **Limit:** With fewer readable holders the messages are still fetched, and stay on the disk for another period.
 - **Test:** `HistoryFetchTest#fetchesNoPrunedMessageAgainIfOneOfThreeHoldersCannotReadIt`.
+
+Superseded in part by [backfill.md](backfill.md).

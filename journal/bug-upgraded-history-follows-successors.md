@@ -6,3 +6,5 @@
 - **Fix.** The holder's answer says whether it has held the message for the period, and then confirms the floor. It counts unconfirmed downtime, since it answers before its clock is confirmed.
 - **Cost.** One optional field. A holder that has had the posts for less than the period still refutes the floor, and they then follow their successors.
 - **Test.** `FloorReasonTest#fetchesUntimedHistoryAfterSuccessorsOnlyIfUnexpiredOnHolder`.
+
+Superseded in part by [backfill.md](backfill.md).

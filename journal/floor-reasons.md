@@ -62,3 +62,5 @@ identity below it. The `bug-*.md` entries that link here share these causes.
 A second reading noted 1 and 0 in place of 2 and 1. The documents require the new counts: a stream is told once for each pruning, and the
 absent device has missed one. The newcomer was not overtaken, and has no gap within an author's messages; `upgrade_follow_false_gap`
 reports such a 410 as a bug. The former second gap did ensure a 410 before each feed's later messages, which the test now asserts directly.
+
+Superseded in part by [backfill.md](backfill.md).

@@ -158,7 +158,9 @@ final class QuietPeriod {
       for (ModelPost post : channel.posts) {
         if (isOwed(device, post) && !page.postIndexes.get(post.index)) {
           world.reportViolation("incomplete", "%s lacks %s", device, post);
-        } else if (isOwed(device, post) && !reader.deliveredPosts.get(post.index)) {
+        } else if (isOwed(device, post)
+            && !reader.deliveredPosts.get(post.index)
+            && !reader.mayBeBackfill(post)) {
           world.reportViolation("undelivered", "%s has not delivered %s", reader, post);
         }
       }
@@ -180,6 +182,7 @@ final class QuietPeriod {
       if (isOwed(device, post)
           && device.application.getReader(post.channel).deliveredPosts.get(post.index)
           && !reader.deliveredPosts.get(post.index)
+          && !reader.mayBeBackfill(post)
           && !post.isResubmitted
           && awaitedPosts.stream()
               .mapToObj(world.posts::get)
