@@ -28,8 +28,3 @@ All 26 affected scripts pass with real processes, once each, with unchanged asse
 
 Asynchronous readers must change. An application that times out while its own consumer is running must wait for that consumer
 before it reads again, because only the consumer knows the next cursor. `StageReads.java` shows how.
-
-## Unapplied
-
-`cursor-reads-remainder.patch` has the verification of the first cursor with its test, and documents. It also makes the store
-read-only after a failed lookup of `outbox` or `state`, which until then prevents a start.

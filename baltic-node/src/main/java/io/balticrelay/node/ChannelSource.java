@@ -19,7 +19,7 @@ final class ChannelSource implements MessageSource {
   private final Consumer<ChannelReader> startCheck;
   private final StreamStart streamStart;
 
-  /** The offset that has passed the start check, or -1. Its cursor has no prefix hash. */
+  /** The offset that has passed the start check, or -1. Its cursor may lack a prefix hash. */
   private long startOffset = -1;
 
   /** The prefix hash at that offset, unless it was pruned. */
@@ -49,7 +49,9 @@ final class ChannelSource implements MessageSource {
   /** A recovery can replace the log at any time, so this follows the read. */
   private void requirePrefix(ChannelReader reader, Cursor cursor) {
     Integer expectedHash =
-        cursor.offset() == startOffset ? startHash : Integer.valueOf(cursor.prefixHash());
+        cursor.offset() == startOffset && cursor.prefixHash() == 0
+            ? startHash
+            : Integer.valueOf(cursor.prefixHash());
     if (expectedHash != null && !reader.hasPrefix(cursor.offset(), expectedHash)) {
       throw MessageSource.createMismatchException(
           "the stream up to offset " + cursor.offset() + " is not the one that was read");

@@ -11,6 +11,8 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -181,8 +183,8 @@ final class CompactingLog implements Syncable, Closeable {
   private long replayOrSetReadOnly() throws IOException {
     try {
       return replayUpdates();
-    } catch (UnreadableFileException e) {
-      if (channel != null) {
+    } catch (UnreadableFileException | FileSystemException e) {
+      if (channel != null || e instanceof AccessDeniedException) {
         throw e;
       }
       context.lock().setReadOnly("its file '" + path.getFileName() + "' is unreadable", e);

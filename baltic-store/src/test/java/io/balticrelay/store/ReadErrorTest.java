@@ -72,7 +72,12 @@ class ReadErrorTest extends SmallStoreFixture {
     Path outbox = store.directory.resolve(DiskOutbox.FILE_NAME);
     Files.createSymbolicLink(outbox, outbox); // Each lookup fails, but not as for a missing file.
 
-    assertThatThrownBy(store::openStore).hasMessageContaining("outbox");
+    store.openStore();
+
+    assertThatThrownBy(() -> store.store.writeState("key", new byte[1]))
+        .hasMessageContaining("outbox");
+    assertThat(store.syncStore()).hasMessageContaining("outbox");
+    assertThat(outbox).isSymbolicLink();
   }
 
   @Test
