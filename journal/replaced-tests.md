@@ -1,6 +1,6 @@
-# Replaced tests that await a second reader
+# Replaced tests
 
-Each section is the account of the model that replaced the tests.
+Each section is the account of the model that replaced the tests. [The second reading](replaced-tests-verdicts.md) has the verdicts.
 
 ## Replaced by g1 (old and new versions in the diff below)
 (The ReadErrorTest replacement is in journal/cursor-reads-remainder.patch.)
@@ -1922,7 +1922,7 @@ index 55f8033d..0fc0dbbf 100644
  def get_roster(node: LabNode, channel: str) -> JsonObject:
      return json.loads(node.call_api("GET", f"{get_channel_path(channel)}/members").body)
  
---- /work/shared/cases/private_key_quota.py	2027-01-09 17:31:49.347004242 +0000
+--- cases/private_key_quota.py	2027-01-09 17:31:49.347004242 +0000
 +++ scripts/bugs/access/private_key_quota.py	2027-01-09 18:56:02.968282990 +0000
 @@ -1,50 +1,42 @@
  #!/usr/bin/env python3
