@@ -7,11 +7,11 @@ exception is also the sign of a running rebuild. `DiskStore.hasOpeningFailed` no
 read fails with `DAMAGED`. That simulated history passes; there is no directed test.
 
 **Open:** an opening that fails for another cause gives a raw `StoreException`, also to a `readNext` that joins an opening which is
-already failing. [This test](streams-report-obstacles.patch) fails on the raw exception.
+already failing. [This test](../streams-report-obstacles.patch) fails on the raw exception.
 
 ## Written, but never applied or compiled
 
-[The edit script](streams-report-obstacles.txt) (Python, run in the root) has these changes and their tests.
+[The edit script](../streams-report-obstacles.txt) (Python, run in the root) has these changes and their tests.
 
 - Every store failure of a read is `DAMAGED` while a log has failed to open, except a full disk.
 - `Subscription.getResumeCursor` and the header `Baltic-Cursor`. Bit 58 of the count marks a cursor at offset 0 that skips no gap.

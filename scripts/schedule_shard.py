@@ -5,7 +5,7 @@ Usage: schedule_shard.py COMMAND...
 
 Every thread finishes a long time slice, which keeps its caches warm. A node's process yields to
 newer ones once it is YOUNG_PROCESS_S old, because start-up and catch-up need a burst of CPU time.
-Needs Linux 6.12. journal/fleet-scale.md has the gain of each setting.
+Needs Linux 6.12. journal/measurements/fleet-scale.md has the gain of each setting.
 """
 
 import contextlib

@@ -7,7 +7,7 @@ Promise: B16, O1
 Got: [first, recent] of [first, middle, recent], and `caughtUp`. The audit with --features, seed 940103, reports 20 such gaps.
 Cause: The replica's messages have offsets, and so are delivered in spite of `since`. The first `since` counts as a raised one, which
   adds a floor above the known part of each feed. The application neither knew of the replica nor raised a `since`.
-  c5910364 passes; see journal/bug-since-raised-ignored.md.
+  c5910364 passes; see journal/bugs/retention/since-raised-ignored.md.
 """
 
 import sys

@@ -1,9 +1,0 @@
-# A bad sector before a damaged message stopped the channel
-
-Found by a tester, a model, in this round: `scripts/bugs/storage/bad_sector_before_damage_stops_channel.py`.
-
-Every read, post and later opening failed. [My fix for read errors](bug-read-error-hides-intact-log.md) had caused it.
-
-**Cause.** Marking the damage read the unreadable predecessor's hash, and threw, also in each recovery.
-
-**Fix, cost and test:** see [the omitted head](bug-read-error-endless-refetch.md).

@@ -1,11 +1,0 @@
-# Saved posts were unknown after a restore
-
-A tester, a model, found it before this round, with `scripts/bugs/operator/hot_backup_forgets_saved_posts.py`. The author answered
-404 for them.
-
-**Cause.** The backup had their rows neither in `outbox` nor in `holders/`.
-
-**Fix and cost.** `Publisher.getHolders` finds the post in the log, and reports the holders of a successor. See
-[bug-retire-after-holders-revoked.md](bug-retire-after-holders-revoked.md).
-
-**Test.** `SaveCoverageTest.savesLoggedPostsThatTheOutboxHasLost`.

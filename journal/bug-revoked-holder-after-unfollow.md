@@ -1,10 +1,0 @@
-# A post stayed stored after an unfollow and a revocation
-
-A tester, a model, found it before this round, with `scripts/bugs/storage/revoked_holder_after_unfollow.py`. Three unrevoked
-followers were online.
-
-**Cause.** No revocation opened an archive.
-
-**Fix and cost.** See [bug-unfollowed-author-never-resaves.md](bug-unfollowed-author-never-resaves.md).
-
-**Test.** `SaveCoverageTest.savesAgainInUnfollowedChannel`.

@@ -1,6 +1,0 @@
-# Since wrong clock order
-
-- **Found by** a tester, a model, before this round: `scripts/bugs/order/since_wrong_clock_order.py`. Two messages above floors were
-  delivered by their timestamps, one of which was an hour ahead.
-- **Cause, fix and cost.** As in [bug-since-hidden-dependency.md](bug-since-hidden-dependency.md).
-- **Test.** `FloorOrderTest#ordersMessagesAboveTwoFloorsAgainstTheirTimestamps`.

@@ -1,26 +1,0 @@
-# What counts as a copy
-
-**Problem.** Message counts, the oldest message's age and missing information stood in for what a log holds. `retire` counted pruned peers, a partly
-expired archive was never copied, and replicas renewed expired messages. Each had a failing test or script.
-
-**Rule.** A copy holds every unexpired message of the original. Nothing else counts or is requested.
-
-| Decision | Chosen | Rejected, by reading |
-| --- | --- | --- |
-| Retirement | The request has the sender's floors. | Counts: newer posts offset pruned ones. |
-| Recruiting | Until the newest message expires. | Until the oldest does: a long-lived channel is never copied. |
-| Version under a policy | The vector, and a count in which expired messages are held. | No count: an archive with a `since` floor, or pruned by an earlier policy, would be a copy. |
-| Unknown version | Matches nothing. Versions are registered in pages of 2,048. | No pages: every further archive would recruit each laptop that it meets. |
-| Full directory | Says so for 28 s after a drop, which also suspends the 20 s limit on discovery. | Only an inconclusive reply: that limit would settle the channel all the same. |
-
-**Reproduced** in virtual time by `ChannelDirectoryTest`: beside full directories a follower settled within 1 s without the only archive, and three archives
-without a version suppressed a copy.
-
-**Costs.** Copies can last two periods after the last post. While both directories are full, a channel settles only through a settled neighbor, and a sole
-follower is not `caughtUp`; a faulty member can fill them.
-
-**Left open, by reading.** A retiring device sends one floor for each head, so a pruned branch of a forked feed can excuse a peer that has pruned a shorter,
-unexpired one. A device registers a sample of 16,384 of its archives, and the directory does not know of the rest.
-
-**Not applied yet.** [`log-age-and-segment-import.patch`](log-age-and-segment-import.patch) copies a log whose newest clock is absent or a period off, and
-restores a renamed segment after later appends. It has their tests and the documentation of this rule. Delete it and this paragraph once it is applied.
