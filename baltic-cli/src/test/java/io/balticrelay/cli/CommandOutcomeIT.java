@@ -69,6 +69,7 @@ class CommandOutcomeIT {
         "device request --data new --class phone",
         "device approve --deployment authority " + request,
         "device install --data new " + approval,
+        "device credential --data new",
         "device list --deployment authority",
         "device revoke --deployment authority " + phone.id(),
         "channel set-retention --deployment authority crew --days 30",
