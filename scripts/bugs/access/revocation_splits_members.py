@@ -14,9 +14,10 @@ Fix: device revoke first signs the additions that its node has (AuthorityAttesta
 
 import json
 import sys
+from functools import partial
 
 from access_support import (
-    READ_TIMEOUT_S, add_devices, connect_nodes, describe_channel, poll_condition, require_promise, run_bug, send_post, wait_for_texts,
+    READ_TIMEOUT_S, add_devices, add_laptop, connect_nodes, describe_channel, poll_condition, require_promise, run_bug, send_post, wait_for_texts,
     wait_until_confirmed,
 )
 from audit_client import (
@@ -26,7 +27,7 @@ from audit_client import (
 from netlab import IS_CONTROL, Lab, start_connected
 
 
-def run_revocation_splits_members(lab: Lab) -> str:
+def run_revocation_splits_members(lab: Lab, revoker_name: str) -> str:
     contact, administrator, absent, added, *_ = add_devices(lab, "contact", "administrator", "absent", "added", "holder0", "holder1")
     start_connected(lab.nodes)
     channel = create_private_channel(administrator, "hr", [absent])
@@ -38,8 +39,16 @@ def run_revocation_splits_members(lab: Lab) -> str:
     post_text(administrator, channel, "first")
     wait_for_texts(added, channel, ["first"])
     administrator.kill_process()
-    is_attested = bool(json.loads(contact.call_api("GET", f"/v1/attestation-requests/{administrator.id}").body)["requests"])
-    run_authority_command(lab, contact, "device", "revoke", administrator.id)
+    if revoker_name == "contact":  # It has the addition only if it is a replica of the channel.
+        is_attested = bool(json.loads(contact.call_api("GET", f"/v1/attestation-requests/{administrator.id}").body)["requests"])
+        revoker = contact
+    else:
+        is_attested = revoker_name == "added"
+        revoker = added if is_attested else add_laptop(lab, revoker_name)
+        if not is_attested:
+            revoker.start_process()
+            connect_nodes([contact, revoker])
+    run_authority_command(lab, revoker, "device", "revoke", administrator.id)
 
     connect_nodes([node for node in lab.nodes if node is not administrator])
     wait_for_count(absent, channel, 1)
@@ -63,4 +72,6 @@ def run_revocation_splits_members(lab: Lab) -> str:
 
 
 if __name__ == "__main__":
-    sys.exit(run_bug(run_revocation_splits_members))
+    for name in ("added", "newcomer", "contact"):
+        if exit_code := run_bug(partial(run_revocation_splits_members, revoker_name=name)):
+            sys.exit(exit_code)

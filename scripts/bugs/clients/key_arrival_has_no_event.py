@@ -24,6 +24,7 @@ from clients_support import (
     post_lines,
     require_promise,
     run_case,
+    run_cli,
     wait_for_condition,
 )
 from cluster import Cluster
@@ -42,14 +43,15 @@ def run_scenario(cluster: Cluster) -> str:
     contact, administrator, other_member, _ = cluster.start_nodes([[CHANNEL]] * 4)
     device = enroll_device(cluster)
     device.start_process(offline=True)
-    credential = json.loads(device.call_api("GET", "/v1/credential").body)["credential"]
     device.stop_process()
     channel = CHANNEL
     if not IS_CONTROL:
         channel = json.loads(administrator.call_api("PUT", "/v1/private-channels/hr").body)["channel"]
-        administrator.call_api("PUT", f"{get_channel_path(channel)}/members/{device.id}?credential={credential}")
         administrator.call_api("PUT", f"{get_channel_path(channel)}/members/{other_member.id}")
         other_member.call_api("PUT", get_channel_path(channel))
+        # An appointment lists the device without its credential, so no grant comes with the log.
+        options = ["--deployment", str(cluster.directory / "authority"), "--force"]
+        run_cli(administrator, "channel", "set-administrator", *options, channel, device.id, check=True)
     post_lines(administrator, [f"note {index}" for index in range(MESSAGE_COUNT)], channel)
     # The member joins while the devices with the key are offline, and fetches from the replicas.
     other_member.set_online(False)
