@@ -139,7 +139,7 @@ public final class AccelerateYear {
         "%d\t%d\t%d\t%d\t%d\t%d\t%d%n",
         week,
         findNumber(histogram, "Total +\\d+ +(\\d+)") / 1000,
-        findNumber(histogram, "(\\d+) +\\d+ +io.balticrelay.store.DiskChannelLog\\s"),
+        findNumber(histogram, "(\\d+) +\\d+ +io.balticrelay.store.log.DiskChannelLog\\s"),
         measureStoreBytes(0) / 1000,
         measureStoreBytes(deviceCount - 1) / 1000,
         readableCount,

@@ -1,9 +1,9 @@
 package io.balticrelay.node;
 
-import io.balticrelay.store.Arrival;
 import io.balticrelay.store.ChannelReader;
 import io.balticrelay.store.PrunedOffsetException;
-import io.balticrelay.store.StoredMessage;
+import io.balticrelay.store.record.Arrival;
+import io.balticrelay.store.record.StoredMessage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;

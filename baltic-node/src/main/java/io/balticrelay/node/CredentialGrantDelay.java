@@ -1,7 +1,7 @@
 package io.balticrelay.node;
 
 import io.balticrelay.protocol.channel.PrivacyPolicy;
-import io.balticrelay.protocol.context.Alarm;
+import io.balticrelay.protocol.context.Timer;
 import io.balticrelay.protocol.port.Scheduler;
 import io.balticrelay.protocol.reconciliation.Statement;
 import java.util.HashMap;
@@ -19,14 +19,14 @@ final class CredentialGrantDelay {
   private static final int DELAY_MILLIS = PrivacyPolicy.REQUIRED_ONLINE_MILLIS + 2_000;
 
   private final Scheduler scheduler;
-  private final Alarm expiryAlarm;
+  private final Timer expiryTimer;
   private final Map<Statement, Long> deadlinesMillis = new HashMap<>();
   private long draftDeadlineMillis = Long.MIN_VALUE;
 
   /** Takes the {@code expiryListener} that runs when the delay of a grant has ended. */
   CredentialGrantDelay(Scheduler scheduler, Runnable expiryListener) {
     this.scheduler = scheduler;
-    this.expiryAlarm = new Alarm(scheduler, expiryListener);
+    this.expiryTimer = new Timer(scheduler, expiryListener);
   }
 
   /** Starts the delay of each new element of {@code grants}, and returns those still delayed. */
@@ -38,7 +38,7 @@ final class CredentialGrantDelay {
       long deadlineMillis = deadlinesMillis.computeIfAbsent(grant, key -> nowMillis + DELAY_MILLIS);
       if (deadlineMillis > nowMillis) {
         delayedGrants.add(grant);
-        expiryAlarm.scheduleWithin(deadlineMillis - nowMillis);
+        expiryTimer.scheduleWithin(deadlineMillis - nowMillis);
       }
     }
     return delayedGrants;

@@ -1,7 +1,7 @@
 package io.balticrelay.node;
 
-import io.balticrelay.store.DurableFiles;
-import io.balticrelay.store.ReadErrorTimeout;
+import io.balticrelay.store.context.ReadErrorTimeout;
+import io.balticrelay.store.file.DurableFiles;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;

@@ -36,7 +36,7 @@ final class EventLoopScheduler implements Scheduler, Executor {
   }
 
   @Override
-  public Timer schedule(long delayMillis, Runnable task) {
+  public Cancellable schedule(long delayMillis, Runnable task) {
     ScheduledTask scheduledTask = new ScheduledTask(task);
     if (isStopped) {
       return scheduledTask;
@@ -71,7 +71,7 @@ final class EventLoopScheduler implements Scheduler, Executor {
     isStopped = true;
   }
 
-  private final class ScheduledTask implements Runnable, Timer {
+  private final class ScheduledTask implements Runnable, Cancellable {
     private final Runnable task;
     private @Nullable Future<?> future;
     private boolean isCancelled;

@@ -2,8 +2,8 @@ package io.balticrelay.node;
 
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.MessageHeader;
-import io.balticrelay.store.Arrival;
-import io.balticrelay.store.StoredMessage;
+import io.balticrelay.store.record.Arrival;
+import io.balticrelay.store.record.StoredMessage;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.Predicate;

@@ -3,7 +3,7 @@ package io.balticrelay.node;
 import io.balticrelay.node.identity.DeviceIdentity;
 import io.balticrelay.protocol.channel.FetchPriority;
 import io.balticrelay.protocol.port.StoreException;
-import io.balticrelay.store.DurableFiles;
+import io.balticrelay.store.file.DurableFiles;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;

@@ -3,7 +3,7 @@ package io.balticrelay.node;
 import com.google.protobuf.ByteString;
 import io.balticrelay.node.OwnRosterChanges.Change;
 import io.balticrelay.protocol.channel.PrivacyPolicy;
-import io.balticrelay.protocol.context.Alarm;
+import io.balticrelay.protocol.context.Timer;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.Credential;
 import io.balticrelay.protocol.identity.MemberId;
@@ -58,8 +58,8 @@ final class PrivateChannel {
   private final OwnRosterChanges ownChanges;
   private final UncheckedAdditions uncheckedAdditions;
   private final PrivateReader reader;
-  private final Alarm updateAlarm;
-  private final Alarm grantAlarm;
+  private final Timer updateTimer;
+  private final Timer grantTimer;
   private final UnsentAdditions unsentAdditions;
 
   private volatile KeyRing keyRing;
@@ -105,8 +105,8 @@ final class PrivateChannel {
     // A mere carrier may have received statements after a revocation, so it attests nothing.
     keyRing = createKeyRing(publisher.hasPublicKey() ? readRoster().getMemberVersions() : Map.of());
     reader = new PrivateReader(engine, id, crypto, copy, this::getKeyRing);
-    updateAlarm = new Alarm(engine.scheduler, () -> runIfOpen(this::applyChanges));
-    grantAlarm = new Alarm(engine.scheduler, () -> runIfOpen(this::grantAllHeads));
+    updateTimer = new Timer(engine.scheduler, () -> runIfOpen(this::applyChanges));
+    grantTimer = new Timer(engine.scheduler, () -> runIfOpen(this::grantAllHeads));
     unsentAdditions = new UnsentAdditions(engine);
     statements.addListener(
         statement -> {
@@ -114,7 +114,7 @@ final class PrivateChannel {
             invalidateState();
           }
         });
-    updateAlarm.scheduleWithin(0);
+    updateTimer.scheduleWithin(0);
   }
 
   private ChannelRoster readRoster() {
@@ -151,7 +151,7 @@ final class PrivateChannel {
     isKeyRingStale = true;
     hasUnpublishedChanges = true;
     requiredStatements = null;
-    updateAlarm.scheduleWithin(0);
+    updateTimer.scheduleWithin(0);
   }
 
   void setCaughtUp(boolean isCaughtUp) {
@@ -161,7 +161,7 @@ final class PrivateChannel {
     }
     reader.setCaughtUp(isCaughtUp);
     if (ownChanges.hasStoredRemovals()) {
-      updateAlarm.scheduleWithin(0);
+      updateTimer.scheduleWithin(0);
     }
     engine.subscriptions.onChannelChanged(id);
   }
@@ -185,7 +185,7 @@ final class PrivateChannel {
         LoggerFactory.getLogger(BalticNode.class).error("channel {}: {}", id, loggedFailure);
       }
     }
-    updateAlarm.scheduleWithin(RETRY_DELAY_MILLIS);
+    updateTimer.scheduleWithin(RETRY_DELAY_MILLIS);
     return false;
   }
 
@@ -198,14 +198,14 @@ final class PrivateChannel {
     if (ownChanges.hasStoredRemovals() && isComparedWithPeer()) {
       ownChanges.deleteStoredRemovals();
     } else if (ownChanges.hasStoredRemovals()) {
-      updateAlarm.scheduleWithin(RETRY_DELAY_MILLIS);
+      updateTimer.scheduleWithin(RETRY_DELAY_MILLIS);
     }
     if (engine.followedChannels.findName(id) == null) {
       // Peers leave an archive as soon as they have compared it.
       grantAllHeads();
       return;
     }
-    grantAlarm.scheduleWithin(
+    grantTimer.scheduleWithin(
         (long) GRANT_DELAY_MILLIS + engine.random.nextInt(4 * GRANT_DELAY_MILLIS));
     if (sealedDigest != null) {
       // Repeats the comparisons that have failed for lack of a key.

@@ -10,7 +10,7 @@ import io.balticrelay.protocol.port.StoreException;
 import io.balticrelay.protocol.reconciliation.Statement;
 import io.balticrelay.protocol.reconciliation.StatementSet;
 import io.balticrelay.protocol.sync.Digest;
-import io.balticrelay.store.StoredMessage;
+import io.balticrelay.store.record.StoredMessage;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;

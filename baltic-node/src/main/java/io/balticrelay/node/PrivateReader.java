@@ -1,7 +1,7 @@
 package io.balticrelay.node;
 
 import com.google.protobuf.ByteString;
-import io.balticrelay.protocol.context.Alarm;
+import io.balticrelay.protocol.context.Timer;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.MessageHeader;
@@ -11,7 +11,7 @@ import io.balticrelay.protocol.port.StoreException;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 import io.balticrelay.store.ChannelReader;
-import io.balticrelay.store.StoredMessage;
+import io.balticrelay.store.record.StoredMessage;
 import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.List;
@@ -42,7 +42,7 @@ final class PrivateReader {
   private final Supplier<KeyRing> keyRingSupplier;
   private final StatementCopy copy;
   private final SkipConfirmations confirmations;
-  private final Alarm answerAlarm;
+  private final Timer answerTimer;
 
   /** The unlisted authors at which a stream has waited, and whether they have used a valid key. */
   private final Map<MemberId, Boolean> hasKeyByUnlistedAuthor = new ConcurrentHashMap<>();
@@ -76,7 +76,7 @@ final class PrivateReader {
     this.keyRingSupplier = keyRingSupplier;
     this.copy = copy;
     this.confirmations = new SkipConfirmations(id, copy.getStatements(), engine.authenticator);
-    this.answerAlarm = new Alarm(engine.scheduler, this::answerSkipRequests);
+    this.answerTimer = new Timer(engine.scheduler, this::answerSkipRequests);
     for (String stateKey : state.listKeys(STATE_KEY_PREFIX)) {
       byte[] value = state.readValue(stateKey);
       if (value != null) {
@@ -86,7 +86,7 @@ final class PrivateReader {
       }
     }
     refreshCaughtUp();
-    answerAlarm.scheduleWithin(0);
+    answerTimer.scheduleWithin(0);
   }
 
   /** Decrypts a post. {@code offset} is 0 if it is in no stream. */
@@ -169,7 +169,7 @@ final class PrivateReader {
     for (MemberId author : confirmations.findRequestedAuthors(roster)) {
       if (!skippedOffsets.containsKey(author)
           && (!roster.isListed(author) || roster.isRevoked(author))) {
-        answerAlarm.scheduleWithin(STATEMENT_TIMEOUT_MILLIS);
+        answerTimer.scheduleWithin(STATEMENT_TIMEOUT_MILLIS);
         try {
           checkFirstMessage(author);
         } catch (StoreException e) {
@@ -202,7 +202,7 @@ final class PrivateReader {
           if (failure == null) {
             skippedOffsets.merge(author, offset, Math::max);
             blockingEpochId = null;
-            answerAlarm.scheduleWithin(0);
+            answerTimer.scheduleWithin(0);
             resumeStreams(author);
           } else {
             onSkipFailed(author, failure);
@@ -276,7 +276,7 @@ final class PrivateReader {
 
   /** Forgets what readers waited for under an earlier roster. They then read again. */
   void onKeyRingChanged() {
-    answerAlarm.scheduleWithin(0);
+    answerTimer.scheduleWithin(0);
     blockingEpochId = null;
     engine.subscriptions.onChannelChanged(id);
     engine.events.onPreviewChanged(id);

@@ -7,7 +7,7 @@ import io.balticrelay.protocol.port.RevocationStore;
 import io.balticrelay.protocol.port.StoreException;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
-import io.balticrelay.store.DurableFiles;
+import io.balticrelay.store.file.DurableFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;

@@ -8,7 +8,7 @@ import io.balticrelay.protocol.reconciliation.Statement;
 import io.balticrelay.protocol.wire.MalformedDataException;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
-import io.balticrelay.store.DurableFiles;
+import io.balticrelay.store.file.DurableFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.SeekableByteChannel;

@@ -2,7 +2,7 @@ package io.balticrelay.node;
 
 import com.google.protobuf.ByteString;
 import io.balticrelay.node.RosterFiles.Contents;
-import io.balticrelay.protocol.context.Alarm;
+import io.balticrelay.protocol.context.Timer;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.port.StoreException;
 import io.balticrelay.protocol.reconciliation.Statement;
@@ -48,12 +48,12 @@ final class StatementCopy {
     this.id = id;
     this.statements = statements;
     this.files = files;
-    Alarm updateAlarm = new Alarm(engine.scheduler, this::updateExistingFile);
+    Timer updateTimer = new Timer(engine.scheduler, this::updateExistingFile);
     statements.addListener(
         statement -> {
           if (statement.isPrivate()) {
             hasNewStatements = true;
-            updateAlarm.scheduleWithin(UPDATE_DELAY_MILLIS);
+            updateTimer.scheduleWithin(UPDATE_DELAY_MILLIS);
           }
         });
   }

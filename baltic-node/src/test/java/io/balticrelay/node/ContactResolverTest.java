@@ -55,7 +55,7 @@ class ContactResolverTest {
           }
 
           @Override
-          public Timer schedule(long delayMillis, Runnable task) {
+          public Cancellable schedule(long delayMillis, Runnable task) {
             dueMillis = timeMillis + delayMillis;
             dueTask = task;
             return () -> {};

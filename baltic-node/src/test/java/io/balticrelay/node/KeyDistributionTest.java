@@ -16,7 +16,7 @@ import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.reconciliation.Statement;
 import io.balticrelay.protocol.sync.LastWriterWinsMap;
 import io.balticrelay.protocol.wire.WireWriter;
-import io.balticrelay.store.StoredMessage;
+import io.balticrelay.store.record.StoredMessage;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;

@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.balticrelay.protocol.message.Dependency;
 import io.balticrelay.protocol.message.FeedFloor.Reason;
 import io.balticrelay.protocol.message.MessageHeader;
+import io.balticrelay.store.record.Arrival;
+import io.balticrelay.store.record.StoredMessage;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

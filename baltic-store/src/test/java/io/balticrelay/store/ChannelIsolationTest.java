@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.balticrelay.protocol.port.StateStore;
 import io.balticrelay.protocol.port.StoreException;
+import io.balticrelay.store.state.UnreadableStates;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

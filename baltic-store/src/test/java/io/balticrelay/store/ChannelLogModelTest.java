@@ -9,6 +9,8 @@ import io.balticrelay.protocol.message.MessageRange;
 import io.balticrelay.protocol.port.ChannelLog;
 import io.balticrelay.protocol.port.ChannelLog.AppendResult;
 import io.balticrelay.protocol.port.StoreException;
+import io.balticrelay.store.context.StoreLimits;
+import io.balticrelay.store.segment.SegmentDirectory;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;

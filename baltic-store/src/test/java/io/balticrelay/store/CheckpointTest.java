@@ -10,6 +10,8 @@ import io.balticrelay.protocol.message.VerifiedRange;
 import io.balticrelay.protocol.port.ChannelLog;
 import io.balticrelay.protocol.port.ReadStatus;
 import io.balticrelay.protocol.port.StoreException;
+import io.balticrelay.store.file.FileCache;
+import io.balticrelay.store.record.StoredMessage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -3,6 +3,9 @@ package io.balticrelay.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.balticrelay.protocol.message.Post;
+import io.balticrelay.store.context.StoreLimits;
+import io.balticrelay.store.file.Blocks;
+import io.balticrelay.store.segment.SegmentDirectory;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;

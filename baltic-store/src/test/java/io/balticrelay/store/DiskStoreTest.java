@@ -10,6 +10,8 @@ import io.balticrelay.protocol.message.Hash;
 import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.port.ChannelLog;
 import io.balticrelay.protocol.port.StoreException;
+import io.balticrelay.store.record.StoredMessage;
+import io.balticrelay.store.segment.SegmentDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

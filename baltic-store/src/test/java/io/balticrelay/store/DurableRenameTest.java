@@ -3,6 +3,7 @@ package io.balticrelay.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.balticrelay.store.file.Disk;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileSystemException;
@@ -28,7 +29,7 @@ class DurableRenameTest {
     files.syncListener = path -> calls.add("sync /" + directory.relativize(path));
     return new Disk(isWindows) {
       @Override
-      FileChannel openFile(Path path, OpenOption... options) throws IOException {
+      public FileChannel openFile(Path path, OpenOption... options) throws IOException {
         if (path.endsWith("state") && blockedOpenCount-- > 0) {
           throw new FileSystemException(path.toString(), null, "sharing violation");
         }
@@ -36,7 +37,7 @@ class DurableRenameTest {
       }
 
       @Override
-      void moveFile(Path source, Path target) throws IOException {
+      public void moveFile(Path source, Path target) throws IOException {
         calls.add("move");
         if (blockedMoveCount-- > 0) {
           throw new FileSystemException(source.toString(), null, "sharing violation");

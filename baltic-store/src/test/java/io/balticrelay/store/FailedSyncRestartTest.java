@@ -4,6 +4,7 @@ import static io.balticrelay.store.TestMessage.ALICE;
 import static io.balticrelay.store.TestStore.CHANNEL;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.balticrelay.store.state.DiskOutbox;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -4,6 +4,13 @@ import static io.balticrelay.store.TestMessage.CAROL;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.balticrelay.store.context.StoreContext;
+import io.balticrelay.store.index.Checkpoint;
+import io.balticrelay.store.index.Feed;
+import io.balticrelay.store.index.FloorFiles;
+import io.balticrelay.store.index.RunList;
+import io.balticrelay.store.index.SortedRun;
+import io.balticrelay.store.row.RowCursor;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

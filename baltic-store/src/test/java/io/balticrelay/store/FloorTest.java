@@ -14,6 +14,8 @@ import io.balticrelay.protocol.message.FeedPosition;
 import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.protocol.port.ChannelLog.AppendResult;
 import io.balticrelay.protocol.port.ReadStatus;
+import io.balticrelay.store.index.Tombstones;
+import io.balticrelay.store.record.StoredMessage;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;

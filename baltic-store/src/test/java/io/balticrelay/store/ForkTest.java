@@ -13,6 +13,8 @@ import io.balticrelay.protocol.message.MessageRange;
 import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.port.ChannelLog;
 import io.balticrelay.protocol.port.ChannelLog.AppendResult;
+import io.balticrelay.store.file.Crc32c;
+import io.balticrelay.store.record.StoredMessage;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;

@@ -5,6 +5,8 @@ import static io.balticrelay.store.TestStore.CHANNEL;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.balticrelay.store.context.StoreLimits;
+import io.balticrelay.store.file.SpaceReserve;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

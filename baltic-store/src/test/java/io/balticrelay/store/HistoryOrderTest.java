@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.balticrelay.protocol.message.ConversationPosition;
 import io.balticrelay.protocol.message.MessageHeader;
+import io.balticrelay.store.log.HistoryPage;
+import io.balticrelay.store.record.StoredMessage;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -2,6 +2,7 @@ package io.balticrelay.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.balticrelay.store.index.Checkpoint;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;

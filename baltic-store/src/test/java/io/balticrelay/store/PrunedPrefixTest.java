@@ -10,6 +10,8 @@ import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.port.ChannelLog;
 import io.balticrelay.protocol.port.ChannelLog.AppendResult;
+import io.balticrelay.store.record.Arrival;
+import io.balticrelay.store.record.StoredMessage;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;

@@ -8,6 +8,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.port.ReadStatus;
+import io.balticrelay.store.context.ReadErrorTimeout;
+import io.balticrelay.store.index.Tombstones;
+import io.balticrelay.store.log.CheckSchedule;
+import io.balticrelay.store.segment.SegmentDirectory;
+import io.balticrelay.store.state.DiskOutbox;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -88,7 +93,7 @@ class ReadErrorTest extends SmallStoreFixture {
     store.disk.isUnreadable = path -> path.toString().endsWith(".segment");
 
     assertThat(store.readRanges(head, 1).status()).isEqualTo(ReadStatus.RETRY);
-    store.advanceTime(CheckSchedule.LOSS_DELAY_TICK_COUNT - 1);
+    store.advanceTime(ReadErrorTimeout.LOSS_DELAY_TICK_COUNT - 1);
 
     assertThat(store.getLog().getHeads()).containsExactly(head.getPosition());
     store.disk.isUnreadable = path -> false;
@@ -265,7 +270,7 @@ class ReadErrorTest extends SmallStoreFixture {
     store.disk.isUnreadable = runs::contains;
     store.openStore();
 
-    store.advanceTime(CheckSchedule.LOSS_DELAY_TICK_COUNT);
+    store.advanceTime(ReadErrorTimeout.LOSS_DELAY_TICK_COUNT);
 
     assertThat(store.store.getOutbox().containsPost(CHANNEL, 999)).isFalse();
     savePosts(11, 60);
@@ -282,7 +287,7 @@ class ReadErrorTest extends SmallStoreFixture {
     assertThatThrownBy(() -> store.getLog().mayBeBelowOwnFloor(head.post()))
         .hasMessageContaining("Input/output error");
 
-    store.advanceTime(CheckSchedule.LOSS_DELAY_TICK_COUNT);
+    store.advanceTime(ReadErrorTimeout.LOSS_DELAY_TICK_COUNT);
 
     assertThat(store.getLog().mayBeBelowOwnFloor(head.post())).isFalse();
     store.disk.isUnreadable = path -> false;
@@ -295,7 +300,7 @@ class ReadErrorTest extends SmallStoreFixture {
     store.restartStore();
     store.disk.unreadableFile = store.listSegments().getSegmentPath(0);
     store.getLog();
-    store.advanceTime(2 * CheckSchedule.LOSS_DELAY_TICK_COUNT);
+    store.advanceTime(2 * ReadErrorTimeout.LOSS_DELAY_TICK_COUNT);
 
     store.appendSingly(feed.subList(0, 3));
 
@@ -326,12 +331,12 @@ class ReadErrorTest extends SmallStoreFixture {
     Files.write(second, new byte[(int) Files.size(second)]);
     store.disk.unreadableFile = segments.getSegmentPath(0);
     store.getLog();
-    store.advanceTime(CheckSchedule.LOSS_DELAY_TICK_COUNT - 1);
+    store.advanceTime(ReadErrorTimeout.LOSS_DELAY_TICK_COUNT - 1);
     store.restartStore();
     assertThat(store.getLog().getHeads()).isEmpty();
 
     store.disk.unreadableFile = isPermanent ? store.disk.unreadableFile : null;
-    store.advanceTime(2 * CheckSchedule.LOSS_DELAY_TICK_COUNT);
+    store.advanceTime(2 * ReadErrorTimeout.LOSS_DELAY_TICK_COUNT);
 
     assertThat(store.getLog().getHeads()).hasSize(isPermanent ? 0 : 1);
     assertThat(store.getLog().getDamagedFeedLength(ALICE)).isEqualTo(feed.size());
@@ -347,7 +352,7 @@ class ReadErrorTest extends SmallStoreFixture {
     store.restartStore();
     store.getLog();
     store.disk.isUnreadable = path -> path.toString().endsWith(".segment");
-    store.advanceTime(2 * CheckSchedule.LOSS_DELAY_TICK_COUNT);
+    store.advanceTime(2 * ReadErrorTimeout.LOSS_DELAY_TICK_COUNT);
     store.appendChain(feed.subList(0, 2));
     assertThat(store.getLog().getHeads()).hasSize(1);
 
@@ -382,7 +387,7 @@ class ReadErrorTest extends SmallStoreFixture {
     store.disk.unreadableFile = store.listSegments().getIndexPath(0);
     assertThatThrownBy(store::getLog).hasMessageContaining("Input/output error");
 
-    store.advanceTime(CheckSchedule.LOSS_DELAY_TICK_COUNT);
+    store.advanceTime(ReadErrorTimeout.LOSS_DELAY_TICK_COUNT);
 
     store.assertDelivered(feed.subList(0, 2));
   }
@@ -399,7 +404,7 @@ class ReadErrorTest extends SmallStoreFixture {
     store.disk.unreadableFile = segment;
     assertThatThrownBy(store::getLog).hasMessageContaining("Input/output error");
 
-    store.advanceTime(CheckSchedule.LOSS_DELAY_TICK_COUNT);
+    store.advanceTime(ReadErrorTimeout.LOSS_DELAY_TICK_COUNT);
 
     store.assertDelivered(feed.subList(0, 2));
     store.appendSingly(feed.subList(2, 4));
@@ -416,7 +421,7 @@ class ReadErrorTest extends SmallStoreFixture {
 
     for (int count = 0; count < 4; count++) {
       assertThatThrownBy(store::getLog).hasMessageContaining("Input/output error");
-      store.advanceTime(CheckSchedule.LOSS_DELAY_TICK_COUNT);
+      store.advanceTime(ReadErrorTimeout.LOSS_DELAY_TICK_COUNT);
     }
 
     store.disk.isUnreadable = path -> false;
@@ -466,7 +471,7 @@ class ReadErrorTest extends SmallStoreFixture {
 
     for (int count = 0; count < 4; count++) {
       assertThatThrownBy(store::getLog).hasMessageContaining("Input/output error");
-      store.advanceTime(CheckSchedule.LOSS_DELAY_TICK_COUNT);
+      store.advanceTime(ReadErrorTimeout.LOSS_DELAY_TICK_COUNT);
     }
 
     assertThat(TestStore.listFiles(store.directory, ".*")).isEqualTo(files);
@@ -543,7 +548,7 @@ class ReadErrorTest extends SmallStoreFixture {
   /** Returns the new path of the unreadable segment, which stays unreadable. */
   private Path openLogAfterTimeout() {
     assertThatThrownBy(store::getLog).hasMessageContaining("Input/output error");
-    store.advanceTime(CheckSchedule.LOSS_DELAY_TICK_COUNT - 1);
+    store.advanceTime(ReadErrorTimeout.LOSS_DELAY_TICK_COUNT - 1);
     assertThatThrownBy(store::getLog).hasMessageContaining("Input/output error");
     store.advanceTime(1);
     store.getLog();
@@ -563,7 +568,7 @@ class ReadErrorTest extends SmallStoreFixture {
     store.restartStore();
     store.getLog();
     store.disk.unreadableFile = store.listSegments().getSegmentPath(0);
-    store.advanceTime(2 * CheckSchedule.LOSS_DELAY_TICK_COUNT);
+    store.advanceTime(2 * ReadErrorTimeout.LOSS_DELAY_TICK_COUNT);
     assertThat(store.getLog().getHeads()).isEmpty();
   }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.balticrelay.protocol.message.HeaderExtension;
 import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.protocol.message.Post;
+import io.balticrelay.store.record.StoredMessage;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;

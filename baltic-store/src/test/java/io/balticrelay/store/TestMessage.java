@@ -24,8 +24,9 @@ import java.util.List;
 import java.util.Random;
 
 /** A message in a tree of messages. Its "signature" repeats its hash, so tests can check ranges. */
-record TestMessage(MemberId author, TestMessage parent, long sequence, Post post, Hash hash) {
-  static final MemberId ALICE = new MemberId(1);
+public record TestMessage(
+    MemberId author, TestMessage parent, long sequence, Post post, Hash hash) {
+  public static final MemberId ALICE = new MemberId(1);
   static final MemberId BOB = new MemberId(2);
 
   static final Credential CREDENTIAL = new Credential(new byte[32], new byte[64]);
@@ -34,7 +35,8 @@ record TestMessage(MemberId author, TestMessage parent, long sequence, Post post
   static final MemberId CAROL = CREDENTIAL.getMemberId();
 
   /** Returns the successor of {@code parent}, or a first message if it is null. */
-  static TestMessage create(MemberId author, TestMessage parent, long postId, int payloadBytes) {
+  public static TestMessage create(
+      MemberId author, TestMessage parent, long postId, int payloadBytes) {
     byte[] payload = new byte[payloadBytes];
     new Random(postId).nextBytes(payload);
     return create(author, parent, new Post(postId, ByteBuffer.wrap(payload)));
@@ -51,7 +53,7 @@ record TestMessage(MemberId author, TestMessage parent, long sequence, Post post
   }
 
   /** Returns a feed whose post ids and times equal the sequence numbers. */
-  static List<TestMessage> createTimedFeed(MemberId author, int count) {
+  public static List<TestMessage> createTimedFeed(MemberId author, int count) {
     List<TestMessage> feed = new ArrayList<>();
     for (int sequence = 1; sequence <= count; sequence++) {
       feed.add(createAt(author, sequence == 1 ? null : feed.get(sequence - 2), sequence, sequence));
@@ -113,7 +115,7 @@ record TestMessage(MemberId author, TestMessage parent, long sequence, Post post
     return ConversationPosition.of(author, sequence, post.header(), hash);
   }
 
-  FeedPosition getPosition() {
+  public FeedPosition getPosition() {
     return new FeedPosition(author, sequence, hash);
   }
 

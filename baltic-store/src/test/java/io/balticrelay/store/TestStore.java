@@ -8,6 +8,11 @@ import io.balticrelay.protocol.port.ChannelLog;
 import io.balticrelay.protocol.port.RangeQuery;
 import io.balticrelay.protocol.port.RangeResult;
 import io.balticrelay.protocol.port.StoreException;
+import io.balticrelay.store.context.StoreLimits;
+import io.balticrelay.store.index.Checkpoint;
+import io.balticrelay.store.record.Arrival;
+import io.balticrelay.store.record.StoredMessage;
+import io.balticrelay.store.segment.SegmentDirectory;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -20,20 +25,20 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Stream;
 
 /** A store whose executors run on the test's thread, when {@link #runTasks} is called. */
-final class TestStore implements Closeable {
-  static final ChannelId CHANNEL = new ChannelId(7);
+public final class TestStore implements Closeable {
+  public static final ChannelId CHANNEL = new ChannelId(7);
 
   /** A checkpoint after about three records, and a new segment after about six. */
   static final StoreLimits SMALL_LIMITS = new StoreLimits(2000, 1800);
 
-  final FaultyDisk disk = new FaultyDisk();
+  public final FaultyDisk disk = new FaultyDisk();
   final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
-  final Path directory;
+  public final Path directory;
   private final StoreLimits limits;
   final List<StoreException> failures = new ArrayList<>();
   MigrationListener migrationListener = (doneBytes, totalBytes) -> {};
   Runnable protocolTaskListener = () -> {};
-  DiskStore store;
+  public DiskStore store;
   int damageCount;
   int deliveryCount;
 
@@ -44,13 +49,13 @@ final class TestStore implements Closeable {
     this(directory, new StoreLimits(segmentBytes, StoreLimits.DEFAULT.memtableBytes()));
   }
 
-  TestStore(Path directory, StoreLimits limits) throws IOException {
+  public TestStore(Path directory, StoreLimits limits) throws IOException {
     this.directory = Files.createDirectories(directory).toRealPath();
     this.limits = limits;
     openStore();
   }
 
-  TestStore(Path directory) throws IOException {
+  public TestStore(Path directory) throws IOException {
     this(directory, StoreLimits.DEFAULT);
   }
 
@@ -62,13 +67,13 @@ final class TestStore implements Closeable {
     }
   }
 
-  static void flipByte(Path file, int index) throws IOException {
+  public static void flipByte(Path file, int index) throws IOException {
     byte[] bytes = Files.readAllBytes(file);
     bytes[index] ^= 0x55;
     Files.write(file, bytes);
   }
 
-  void openStore() throws IOException {
+  public void openStore() throws IOException {
     tasks.clear();
     store =
         DiskStore.open(
@@ -95,12 +100,12 @@ final class TestStore implements Closeable {
   }
 
   /** Closes without a sync and opens again, as after a process crash. */
-  void restartStore() throws IOException {
+  public void restartStore() throws IOException {
     close();
     openStore();
   }
 
-  ChannelLog getLog() {
+  public ChannelLog getLog() {
     return store.openLog(CHANNEL);
   }
 
@@ -114,7 +119,7 @@ final class TestStore implements Closeable {
   }
 
   /** Appends and syncs each message as its own record, as live delivery does. */
-  void appendSingly(List<TestMessage> messages) {
+  public void appendSingly(List<TestMessage> messages) {
     for (TestMessage message : messages) {
       assertThat(appendChain(List.of(message))).isEqualTo(ChannelLog.AppendResult.APPENDED);
       assertThat(syncStore()).isNull();
@@ -126,7 +131,7 @@ final class TestStore implements Closeable {
     runTasks();
   }
 
-  RangeResult readRanges(TestMessage head, long firstSequence) {
+  public RangeResult readRanges(TestMessage head, long firstSequence) {
     List<RangeResult> results = new ArrayList<>();
     getLog()
         .readRanges(
@@ -138,18 +143,18 @@ final class TestStore implements Closeable {
     return results.get(0);
   }
 
-  Path getLogDirectory() {
+  public Path getLogDirectory() {
     return SegmentDirectory.getChannelPath(directory, CHANNEL);
   }
 
   /** Restarts without the checkpoint. */
-  void rebuildIndex() throws IOException {
+  public void rebuildIndex() throws IOException {
     close();
     Files.deleteIfExists(getLogDirectory().resolve(Checkpoint.FILE_NAME));
     openStore();
   }
 
-  static List<Path> listFiles(Path root, String pattern) throws IOException {
+  public static List<Path> listFiles(Path root, String pattern) throws IOException {
     try (Stream<Path> paths = Files.walk(root)) {
       return paths
           .filter(Files::isRegularFile)
@@ -172,7 +177,7 @@ final class TestStore implements Closeable {
   }
 
   /** Syncs, and returns the failure or null. */
-  StoreException syncStore() {
+  public StoreException syncStore() {
     List<StoreException> results = new ArrayList<>();
     store.syncWrites(results::add);
     runTasks();
@@ -180,7 +185,7 @@ final class TestStore implements Closeable {
     return results.get(0);
   }
 
-  void runTasks() {
+  public void runTasks() {
     while (!tasks.isEmpty()) {
       tasks.remove().run();
     }
@@ -205,7 +210,7 @@ final class TestStore implements Closeable {
   }
 
   /** Asserts that the application reads exactly {@code expected}, at offsets from 1. */
-  void assertDelivered(List<TestMessage> expected) {
+  public void assertDelivered(List<TestMessage> expected) {
     List<StoredMessage> messages = new ArrayList<>();
     for (TestMessage message : expected) {
       Post post = message.post();

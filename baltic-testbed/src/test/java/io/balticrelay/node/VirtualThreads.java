@@ -179,9 +179,9 @@ final class VirtualThreads {
   /** Supports only cancellation. */
   private static final class TimerFuture extends DefaultPromise<Void>
       implements ScheduledFuture<Void> {
-    private final Scheduler.Timer timer;
+    private final Scheduler.Cancellable timer;
 
-    TimerFuture(Scheduler.Timer timer) {
+    TimerFuture(Scheduler.Cancellable timer) {
       super(ImmediateEventExecutor.INSTANCE);
       this.timer = timer;
     }

@@ -1,5 +1,6 @@
 package io.balticrelay.store;
 
+import io.balticrelay.store.file.Disk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.MappedByteBuffer;
@@ -20,7 +21,7 @@ final class ReadErrorDisk extends Disk {
   }
 
   @Override
-  FileChannel openFile(Path path, OpenOption... options) throws IOException {
+  public FileChannel openFile(Path path, OpenOption... options) throws IOException {
     return new ReadErrorChannel(path, super.openFile(path, options));
   }
 

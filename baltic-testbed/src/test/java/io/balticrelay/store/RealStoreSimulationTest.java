@@ -8,6 +8,8 @@ import io.balticrelay.protocol.message.MessageRange;
 import io.balticrelay.protocol.message.VerifiedRange;
 import io.balticrelay.protocol.port.ChannelLog;
 import io.balticrelay.protocol.port.Scheduler;
+import io.balticrelay.store.context.StoreLimits;
+import io.balticrelay.store.file.Disk;
 import io.balticrelay.testbed.fleet.FileTrees;
 import io.balticrelay.testbed.simulator.Convergence;
 import io.balticrelay.testbed.simulator.Problems;

@@ -1,6 +1,7 @@
 package io.balticrelay.store;
 
 import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.store.context.StoreLimits;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Executor;

@@ -13,7 +13,7 @@ final class DeadlineTimer {
   private final Network network;
   private final StallMeter stalls;
   private final Runnable task;
-  private Scheduler.@Nullable Timer timer;
+  private Scheduler.@Nullable Cancellable timer;
   private long timerMicros = NEVER;
 
   DeadlineTimer(Network network, StallMeter stalls, Runnable task) {

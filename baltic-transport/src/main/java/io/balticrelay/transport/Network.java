@@ -30,7 +30,7 @@ public interface Network {
   long getTimeMicros();
 
   /** Runs {@code task} once after {@code delayMicros}. */
-  Scheduler.Timer scheduleTask(long delayMicros, Runnable task);
+  Scheduler.Cancellable scheduleTask(long delayMicros, Runnable task);
 
   /** Runs {@code task} after the current event. */
   void deferTask(Runnable task);

@@ -25,7 +25,7 @@ final class VirtualClock {
     random = new Random(seed);
   }
 
-  Scheduler.Timer scheduleTask(long delayMicros, Runnable task) {
+  Scheduler.Cancellable scheduleTask(long delayMicros, Runnable task) {
     boolean[] isCancelled = {false};
     events.add(
         new Event(

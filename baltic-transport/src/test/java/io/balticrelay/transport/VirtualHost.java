@@ -152,7 +152,7 @@ final class VirtualHost implements Network, Network.Socket, Transport.Listener {
   }
 
   @Override
-  public Scheduler.Timer scheduleTask(long delayMicros, Runnable task) {
+  public Scheduler.Cancellable scheduleTask(long delayMicros, Runnable task) {
     return clock.scheduleTask(delayMicros + getStallMicros(delayMicros), task);
   }
 

@@ -1,7 +1,7 @@
 package io.balticrelay.node.identity;
 
 import com.google.protobuf.ByteString;
-import io.balticrelay.store.DurableFiles;
+import io.balticrelay.store.file.DurableFiles;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.channels.FileChannel;

@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import io.balticrelay.protocol.channel.Channel;
 import io.balticrelay.protocol.channel.ChannelPeer;
 import io.balticrelay.protocol.channel.NodeContext;
-import io.balticrelay.protocol.context.Alarm;
+import io.balticrelay.protocol.context.Timer;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.FeedPosition;
 import io.balticrelay.protocol.message.VerifiedRange;
@@ -46,7 +46,7 @@ public final class Plumtree {
   private final EagerPeerPolicy policy;
   private final LazyQueue lazyQueue;
   private final FreshRanges freshRanges = new FreshRanges();
-  private final Alarm dispatchTimer;
+  private final Timer dispatchTimer;
   private int undispatchedCount;
   private long heartbeatCount;
 
@@ -113,7 +113,7 @@ public final class Plumtree {
     eagerPeers = new EagerPeers(channel, scheduler, receiver::summarizeApplicationState);
     policy = treePolicy.createPolicy(channel, eagerPeers);
     lazyQueue = new LazyQueue(channel);
-    dispatchTimer = context.createAlarm(this::dispatchAnnouncements);
+    dispatchTimer = context.createTimer(this::dispatchAnnouncements);
     scheduler.addTree(channel.getId(), eagerPeers);
   }
 

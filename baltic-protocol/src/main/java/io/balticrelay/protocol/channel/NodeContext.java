@@ -1,7 +1,7 @@
 package io.balticrelay.protocol.channel;
 
-import io.balticrelay.protocol.context.Alarm;
 import io.balticrelay.protocol.context.PortContext;
+import io.balticrelay.protocol.context.Timer;
 import io.balticrelay.protocol.overlay.Neighbor;
 import io.balticrelay.protocol.overlay.Overlay;
 import io.balticrelay.protocol.port.Counter;
@@ -23,7 +23,7 @@ public final class NodeContext extends PortContext {
   private final SharedQuota sharedQuota = new SharedQuota();
   private final PendingStateWrites pendingStateWrites;
   private final OnlinePeriod onlinePeriod;
-  private final Alarm syncAlarm;
+  private final Timer syncTimer;
   private PrivacyPolicy privacyPolicy = PrivacyPolicy.NONE;
   private long lastSyncMillis;
   private boolean isMetered;
@@ -37,7 +37,7 @@ public final class NodeContext extends PortContext {
     this.networkClock = new NetworkClock(ports.scheduler());
     this.pendingStateWrites = new PendingStateWrites(this);
     this.onlinePeriod = new OnlinePeriod(this);
-    this.syncAlarm = createAlarm(this::requestSync);
+    this.syncTimer = createTimer(this::requestSync);
   }
 
   public Overlay getOverlay() {
@@ -126,7 +126,7 @@ public final class NodeContext extends PortContext {
 
   /** Makes the writes so far durable, and so delivers them, with one sync running at a time. */
   public void requestSync() {
-    syncAlarm.cancel();
+    syncTimer.cancel();
     hasUnsyncedWrites = isSyncRunning;
     if (!isSyncRunning) {
       isSyncRunning = true;
@@ -137,14 +137,14 @@ public final class NodeContext extends PortContext {
 
   /** Like {@link #requestSync}, but no sooner than {@code intervalMillis} after the last sync. */
   public void requestThrottledSync(int intervalMillis) {
-    syncAlarm.scheduleWithin(Math.max(0, lastSyncMillis + intervalMillis - getTimeMillis()));
+    syncTimer.scheduleWithin(Math.max(0, lastSyncMillis + intervalMillis - getTimeMillis()));
   }
 
   private void onSynced(@Nullable StoreException failure) {
     isSyncRunning = false;
     if (failure != null) {
       incrementCounter(Counter.STORE_FAILURES);
-      syncAlarm.scheduleWithin(SYNC_RETRY_MILLIS);
+      syncTimer.scheduleWithin(SYNC_RETRY_MILLIS);
     } else if (hasUnsyncedWrites) {
       requestSync();
     }

@@ -1,6 +1,6 @@
 package io.balticrelay.protocol.channel;
 
-import io.balticrelay.protocol.context.Alarm;
+import io.balticrelay.protocol.context.Timer;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.port.StateStore;
 import java.util.ArrayList;
@@ -18,7 +18,7 @@ public final class PendingStateWrites {
   private static final int RETRY_MILLIS = 1_000;
 
   private final NodeContext context;
-  private final Alarm retryAlarm;
+  private final Timer retryTimer;
 
   /** A null value removes its key. */
   private final Map<ChannelId, Map<String, byte @Nullable []>> updatesByChannel =
@@ -26,7 +26,7 @@ public final class PendingStateWrites {
 
   PendingStateWrites(NodeContext context) {
     this.context = context;
-    this.retryAlarm = context.createAlarm(this::retryWrites);
+    this.retryTimer = context.createTimer(this::retryWrites);
   }
 
   /** Returns the unwritten values of {@code channel} by key; null stands for a removal. */
@@ -80,7 +80,7 @@ public final class PendingStateWrites {
   private boolean tryWrites(ChannelId channel) {
     boolean isWritten = context.tryStoreOperation(() -> writeUpdates(channel));
     if (!isWritten) {
-      retryAlarm.scheduleWithin(RETRY_MILLIS);
+      retryTimer.scheduleWithin(RETRY_MILLIS);
     }
     return isWritten;
   }

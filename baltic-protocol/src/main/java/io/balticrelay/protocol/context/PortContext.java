@@ -59,8 +59,8 @@ public abstract class PortContext {
     return ports.scheduler().getWallTimeMillis();
   }
 
-  public Alarm createAlarm(Runnable task) {
-    return new Alarm(ports.scheduler(), task);
+  public Timer createTimer(Runnable task) {
+    return new Timer(ports.scheduler(), task);
   }
 
   /** Returns false, and counts the failure, if {@code operation} throws a store exception. */

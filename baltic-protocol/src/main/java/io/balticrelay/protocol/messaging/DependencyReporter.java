@@ -2,8 +2,8 @@ package io.balticrelay.protocol.messaging;
 
 import io.balticrelay.protocol.channel.Channel;
 import io.balticrelay.protocol.channel.NodeContext;
-import io.balticrelay.protocol.context.Alarm;
 import io.balticrelay.protocol.context.StoredValue;
+import io.balticrelay.protocol.context.Timer;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.Dependency;
@@ -45,7 +45,7 @@ final class DependencyReporter {
   private final NodeContext context;
   private final Map<ChannelId, ChannelSession> sessions;
   private final StoredValue storedValue;
-  private final Alarm scanAlarm;
+  private final Timer scanTimer;
 
   /** The followed channels that have been told of everything in the other logs. */
   private final Set<ChannelId> scannedChannels = new TreeSet<>();
@@ -68,7 +68,7 @@ final class DependencyReporter {
   DependencyReporter(NodeContext context, Map<ChannelId, ChannelSession> sessions) {
     this.context = context;
     this.sessions = sessions;
-    scanAlarm = context.createAlarm(this::startScan);
+    scanTimer = context.createTimer(this::startScan);
     isScanRequired = context.getStore().readState(STATE_KEY) != null;
     storedValue =
         new StoredValue(
@@ -109,7 +109,7 @@ final class DependencyReporter {
       storedValue.markDirty();
     } else if (!scannedChannels.contains(channel)) {
       queuedChannels.add(channel);
-      scanAlarm.scheduleWithin(0);
+      scanTimer.scheduleWithin(0);
     }
   }
 
@@ -125,7 +125,7 @@ final class DependencyReporter {
   void repeatScan(ChannelId channel) {
     onUnfollowed(channel);
     queuedChannels.add(channel);
-    scanAlarm.scheduleWithin(0);
+    scanTimer.scheduleWithin(0);
   }
 
   /** Returns whether {@code channel} may be about to get evidence from the other logs. */
@@ -251,7 +251,7 @@ final class DependencyReporter {
     scanningChannels.clear();
     storedValue.markDirty();
     isScanRunning = false;
-    scanAlarm.scheduleWithin(0);
+    scanTimer.scheduleWithin(0);
   }
 
   /** Passes on one author's last saved message of each channel, from the newest header down. */

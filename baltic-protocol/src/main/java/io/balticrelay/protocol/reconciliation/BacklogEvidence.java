@@ -4,7 +4,7 @@ import io.balticrelay.protocol.channel.Channel;
 import io.balticrelay.protocol.channel.ChannelPeer;
 import io.balticrelay.protocol.channel.NodeContext;
 import io.balticrelay.protocol.channel.StatusFrame;
-import io.balticrelay.protocol.context.Alarm;
+import io.balticrelay.protocol.context.Timer;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.FeedPosition;
 import io.balticrelay.protocol.message.Hash;
@@ -57,7 +57,7 @@ final class BacklogEvidence {
   /** The position that the last search found missing, which the next one tests first. */
   private @Nullable FeedPosition lastMissing;
 
-  private final Alarm writeAlarm;
+  private final Timer writeTimer;
   private boolean isDirty;
 
   BacklogEvidence(
@@ -69,7 +69,7 @@ final class BacklogEvidence {
     this.filter = filter;
     this.channel = channel;
     this.missingFeeds = missingFeeds;
-    writeAlarm = channel.getContext().createAlarm(this::writeState);
+    writeTimer = channel.getContext().createTimer(this::writeState);
     witnesses = new EvidenceWitnesses(channel, missingFeeds, this::markDirty);
     byte[] value =
         channel.getContext().getStore().getChannelState(channel.getId()).readValue(STATE_KEY);
@@ -99,7 +99,7 @@ final class BacklogEvidence {
     if (positionCount > 0 && (lastMissing == null || !isMissing(lastMissing))) {
       lastMissing = streamPositions().filter(this::isMissing).findFirst().orElse(null);
     }
-    return lastMissing != null || filter.hasOwedHistory();
+    return lastMissing != null || filter.isBackfillRequired();
   }
 
   /** Also counts what headers in other channels name. */
@@ -117,7 +117,7 @@ final class BacklogEvidence {
   }
 
   /** Returns whether the evidence cannot end before the log has the head of {@code offer}. */
-  boolean coversOffer(MissingFeed.Offer offer) {
+  boolean coversOffer(MissingFeed.AdvertisedHead offer) {
     MemberId author = offer.head.author();
     return offer.getFeed().isSideBranch(offer)
         ? positionsByAuthor.getOrDefault(author, List.of()).contains(offer.head)
@@ -233,7 +233,7 @@ final class BacklogEvidence {
 
   /** Erases all evidence, for an operator. */
   void forgetBacklog() {
-    filter.forgetOwedHistory();
+    filter.clearRequiredBackfill();
     dependencies.clearDependencies();
     clearPositions();
   }
@@ -250,7 +250,7 @@ final class BacklogEvidence {
 
   private void markDirty() {
     isDirty = true;
-    writeAlarm.scheduleWithin(positionCount <= MAX_PROMPT_WRITE_COUNT ? 0 : 1_000);
+    writeTimer.scheduleWithin(positionCount <= MAX_PROMPT_WRITE_COUNT ? 0 : 1_000);
   }
 
   /** Retries a failed write, and asks whether retention has ended what no peer offers. */

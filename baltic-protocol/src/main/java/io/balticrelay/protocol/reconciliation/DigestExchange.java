@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import io.balticrelay.protocol.channel.Channel;
 import io.balticrelay.protocol.channel.ChannelPeer;
 import io.balticrelay.protocol.channel.NodeContext;
-import io.balticrelay.protocol.context.Alarm;
+import io.balticrelay.protocol.context.Timer;
 import io.balticrelay.protocol.port.Counter;
 import io.balticrelay.protocol.reconciliation.DigestFrame.Step;
 import io.balticrelay.protocol.sync.Digest;
@@ -51,9 +51,9 @@ public final class DigestExchange {
   private final Channel channel;
   private final NodeContext context;
   private final Listener listener;
-  private final Alarm pushTimer;
-  private final Alarm fetchTimer;
-  private final Alarm answerTimer;
+  private final Timer pushTimer;
+  private final Timer fetchTimer;
+  private final Timer answerTimer;
   private final Map<RelayPath, ByteString> receivedRequests = new LinkedHashMap<>();
   private final Map<RelayPath, OfferedSummary> offers = new LinkedHashMap<>();
   private final Set<ChannelPeer> queriedPeers = new HashSet<>();
@@ -113,9 +113,9 @@ public final class DigestExchange {
     this.listener = listener;
     gate = new DigestGate(channel, this::updateDigest);
     pacer = new SummaryPacer(context);
-    pushTimer = context.createAlarm(this::pushChange);
-    answerTimer = context.createAlarm(() -> gate.runAfterCheck(answerTask));
-    fetchTimer = context.createAlarm(this::advanceExchange);
+    pushTimer = context.createTimer(this::pushChange);
+    answerTimer = context.createTimer(() -> gate.runAfterCheck(answerTask));
+    fetchTimer = context.createTimer(this::advanceExchange);
   }
 
   /** Attaches {@code newDigest}, or detaches the present one if it is null. */

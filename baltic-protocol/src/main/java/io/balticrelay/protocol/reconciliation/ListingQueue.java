@@ -2,7 +2,7 @@ package io.balticrelay.protocol.reconciliation;
 
 import io.balticrelay.protocol.channel.Channel;
 import io.balticrelay.protocol.channel.ChannelPeer;
-import io.balticrelay.protocol.context.Alarm;
+import io.balticrelay.protocol.context.Timer;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +22,7 @@ final class ListingQueue {
 
   private final Channel channel;
   private final Host host;
-  private final Alarm timer;
+  private final Timer timer;
   private final ArrayDeque<ChannelPeer> waitingPeers = new ArrayDeque<>(0);
   private @Nullable ChannelPeer listingPeer;
   private long startMillis;
@@ -38,7 +38,7 @@ final class ListingQueue {
   ListingQueue(Channel channel, Host host) {
     this.channel = channel;
     this.host = host;
-    timer = channel.getContext().createAlarm(this::advanceQueue);
+    timer = channel.getContext().createTimer(this::advanceQueue);
   }
 
   Collection<ChannelPeer> getWaitingPeers() {

@@ -81,7 +81,7 @@ final class OfferEvidence {
   private void recordOffers() {
     Map<MemberId, List<FeedPosition>> headsBySource = new LinkedHashMap<>();
     for (MissingFeed feed : missingFeeds.getFeeds()) {
-      for (MissingFeed.Offer offer : feed.offers) {
+      for (MissingFeed.AdvertisedHead offer : feed.offers) {
         if (!feed.isDue || offer.isPresumed || evidence.coversOffer(offer)) {
           continue;
         }

@@ -39,17 +39,17 @@ public interface OfferFilter {
   void onPruned(ChannelPeer peer, FeedPosition head);
 
   /** Returns whether the log has a message above a floor whose history it must fetch. */
-  boolean hasOwedHistory();
+  boolean isBackfillRequired();
 
-  /** Makes {@link #hasOwedHistory} false for the present floors. */
-  void forgetOwedHistory();
+  /** Makes {@link #isBackfillRequired} false for the present floors. */
+  void clearRequiredBackfill();
 
   /** Looks for a floor above an awaited message. No peer offers a branch that is wholly pruned. */
   void requestFloor(MemberId author, long sequence);
 
   /**
    * Returns whether a post in the owed history of {@code author} must wait for the side branch that
-   * ends at {@code dependency}. {@link #hasOwedHistory} is true until that wait ends.
+   * ends at {@code dependency}. {@link #isBackfillRequired} is true until that wait ends.
    */
   boolean awaitBranch(MemberId author, Dependency dependency);
 

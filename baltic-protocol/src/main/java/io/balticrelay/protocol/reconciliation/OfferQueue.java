@@ -17,13 +17,14 @@ final class OfferQueue {
   private static final long BACKLOG_EPOCH = -1;
   private static final int EPOCH_MILLIS = 1_000;
 
-  private final TreeSet<MissingFeed.Offer> offers = new TreeSet<>(OfferQueue::compareOffers);
+  private final TreeSet<MissingFeed.AdvertisedHead> offers =
+      new TreeSet<>(OfferQueue::compareOffers);
   private long lastQueueId;
 
   /** Returns the offer to request next, or null. */
-  MissingFeed.@Nullable Offer peekOffer() {
+  MissingFeed.@Nullable AdvertisedHead peekOffer() {
     while (!offers.isEmpty()) {
-      MissingFeed.Offer offer = offers.first();
+      MissingFeed.AdvertisedHead offer = offers.first();
       if (compareKeys(offer) == 0) {
         return offer;
       }
@@ -33,20 +34,20 @@ final class OfferQueue {
   }
 
   /** Inserts {@code offer}, or moves it if its key has become earlier. */
-  void enqueueOffer(MissingFeed.Offer offer) {
+  void enqueueOffer(MissingFeed.AdvertisedHead offer) {
     if (offer.queueId == 0 || compareKeys(offer) < 0) {
       moveOffer(offer);
     }
   }
 
-  void dequeueOffer(MissingFeed.Offer offer) {
+  void dequeueOffer(MissingFeed.AdvertisedHead offer) {
     if (offer.queueId != 0) {
       offers.remove(offer);
       offer.queueId = 0;
     }
   }
 
-  private void moveOffer(MissingFeed.Offer offer) {
+  private void moveOffer(MissingFeed.AdvertisedHead offer) {
     dequeueOffer(offer);
     offer.queueEpoch = getEpoch(offer);
     offer.queueWeight = getWeight(offer.getFeed());
@@ -55,7 +56,7 @@ final class OfferQueue {
   }
 
   /** Compares the true key of {@code offer} with its key in the queue. */
-  private static int compareKeys(MissingFeed.Offer offer) {
+  private static int compareKeys(MissingFeed.AdvertisedHead offer) {
     int order = Long.compare(getEpoch(offer), offer.queueEpoch);
     return order != 0 ? order : Float.compare(offer.queueWeight, getWeight(offer.getFeed()));
   }
@@ -68,7 +69,7 @@ final class OfferQueue {
   }
 
   /** Feeds outside the backlog are ordered by age, so that none starves under overload. */
-  private static long getEpoch(MissingFeed.Offer offer) {
+  private static long getEpoch(MissingFeed.AdvertisedHead offer) {
     MissingFeed feed = offer.getFeed();
     if (offer.isExpired || offer.isBlocked) {
       return Long.MAX_VALUE / 2 + offer.refusedSinceMillis;
@@ -82,7 +83,8 @@ final class OfferQueue {
     return feed.isBacklog ? BACKLOG_EPOCH : feed.dueMillis / EPOCH_MILLIS;
   }
 
-  private static int compareOffers(MissingFeed.Offer left, MissingFeed.Offer right) {
+  private static int compareOffers(
+      MissingFeed.AdvertisedHead left, MissingFeed.AdvertisedHead right) {
     int order = Long.compare(left.queueEpoch, right.queueEpoch);
     order = order != 0 ? order : Float.compare(right.queueWeight, left.queueWeight);
     return order != 0 ? order : Long.compare(left.queueId, right.queueId);

@@ -4,7 +4,7 @@ import io.balticrelay.protocol.channel.Channel;
 import io.balticrelay.protocol.channel.ChannelPeer;
 import io.balticrelay.protocol.channel.NodeContext;
 import io.balticrelay.protocol.channel.OnlinePeriod;
-import io.balticrelay.protocol.context.Alarm;
+import io.balticrelay.protocol.context.Timer;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -22,7 +22,7 @@ public final class RosterCheck {
 
   private final Channel channel;
   private final NodeContext context;
-  private final Alarm progressAlarm;
+  private final Timer progressTimer;
   private final Map<ChannelPeer, PeerState> peers = new HashMap<>();
   private long round;
   private long periodNumber;
@@ -35,11 +35,11 @@ public final class RosterCheck {
     long requestMillis = -1;
   }
 
-  /** Takes the {@code progressAlarm} whose task calls {@link #advanceRound} again. */
-  public RosterCheck(Channel channel, Alarm progressAlarm) {
+  /** Takes the {@code progressTimer} whose task calls {@link #advanceRound} again. */
+  public RosterCheck(Channel channel, Timer progressTimer) {
     this.channel = channel;
     this.context = channel.getContext();
-    this.progressAlarm = progressAlarm;
+    this.progressTimer = progressTimer;
   }
 
   /** Voids all comparisons so far. */
@@ -63,7 +63,7 @@ public final class RosterCheck {
       return false;
     } else if (remainingMillis > 0 && channel.getRole() != Channel.Role.ARCHIVE) {
       // An archive does not wait: it searches for no carriers, and its visitors leave soon.
-      progressAlarm.scheduleWithin(remainingMillis);
+      progressTimer.scheduleWithin(remainingMillis);
       return false;
     }
     long nowMillis = context.getTimeMillis();
@@ -95,7 +95,7 @@ public final class RosterCheck {
           if (requestRound == round && firstAnswerMillis < 0) {
             firstAnswerMillis = context.getTimeMillis();
           }
-          progressAlarm.scheduleWithin(0);
+          progressTimer.scheduleWithin(0);
         });
   }
 }

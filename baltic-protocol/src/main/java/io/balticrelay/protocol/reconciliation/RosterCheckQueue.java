@@ -1,7 +1,7 @@
 package io.balticrelay.protocol.reconciliation;
 
 import io.balticrelay.protocol.channel.Channel;
-import io.balticrelay.protocol.context.Alarm;
+import io.balticrelay.protocol.context.Timer;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -11,7 +11,7 @@ import java.util.Set;
 final class RosterCheckQueue {
   private final RosterCheck check;
   private final Runnable roundListener;
-  private final Alarm alarm;
+  private final Timer timer;
 
   /** The tasks that the running round covers. */
   private final Set<Runnable> coveredTasks = new LinkedHashSet<>();
@@ -21,14 +21,14 @@ final class RosterCheckQueue {
   /** Takes the {@code roundListener} that runs before the tasks of each complete round. */
   RosterCheckQueue(Channel channel, Runnable roundListener) {
     this.roundListener = roundListener;
-    this.alarm = channel.getContext().createAlarm(this::advanceCheck);
-    this.check = new RosterCheck(channel, alarm);
+    this.timer = channel.getContext().createTimer(this::advanceCheck);
+    this.check = new RosterCheck(channel, timer);
   }
 
   /** Runs {@code task} once, after a round that begins no earlier than this call. */
   void addTask(Runnable task) {
     queuedTasks.add(task);
-    alarm.scheduleWithin(0);
+    timer.scheduleWithin(0);
   }
 
   boolean isCovered(Runnable task) {
@@ -47,7 +47,7 @@ final class RosterCheckQueue {
       List<Runnable> tasks = new ArrayList<>(coveredTasks);
       coveredTasks.clear();
       tasks.forEach(Runnable::run);
-      alarm.scheduleWithin(0);
+      timer.scheduleWithin(0);
     }
   }
 }

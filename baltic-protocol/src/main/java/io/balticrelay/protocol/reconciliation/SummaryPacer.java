@@ -2,7 +2,7 @@ package io.balticrelay.protocol.reconciliation;
 
 import io.balticrelay.protocol.channel.ChannelPeer;
 import io.balticrelay.protocol.channel.NodeContext;
-import io.balticrelay.protocol.context.Alarm;
+import io.balticrelay.protocol.context.Timer;
 import io.balticrelay.protocol.reconciliation.DigestFrame.Step;
 import io.balticrelay.protocol.wire.Lane;
 import java.util.ArrayList;
@@ -27,7 +27,7 @@ final class SummaryPacer {
   private static final int MAX_WAITING_COUNT = 32;
 
   private final NodeContext context;
-  private final Alarm timer;
+  private final Timer timer;
   private final Map<Route, DigestFrame> waitingFrames = new LinkedHashMap<>();
 
   /** The peers whose last summary is leaving, or whose pause is running. */
@@ -52,7 +52,7 @@ final class SummaryPacer {
 
   SummaryPacer(NodeContext context) {
     this.context = context;
-    timer = context.createAlarm(this::advanceRounds);
+    timer = context.createTimer(this::advanceRounds);
   }
 
   /** Takes {@code frame} and returns true, unless the caller should send it at once. */

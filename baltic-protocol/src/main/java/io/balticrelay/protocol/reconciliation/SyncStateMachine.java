@@ -244,7 +244,7 @@ final class SyncStateMachine {
     seedDeadlineMillis = Math.min(seedDeadlineMillis, nowMillis + SEED_TIMEOUT_MILLIS);
     if (!channel.isSettled()
         || hasWithheldOffers.getAsBoolean()
-        || hasUnpenalizedPeer(missingFeeds::isComparisonVoid)) {
+        || hasUnpenalizedPeer(missingFeeds::isComparisonInvalidated)) {
       return false;
     }
     comparisonStartMillis = Math.min(comparisonStartMillis, nowMillis);

@@ -3,7 +3,7 @@ package io.balticrelay.protocol.replication;
 import io.balticrelay.protocol.channel.Channel;
 import io.balticrelay.protocol.channel.NodeContext;
 import io.balticrelay.protocol.channel.StatusFrame;
-import io.balticrelay.protocol.context.Alarm;
+import io.balticrelay.protocol.context.Timer;
 import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.reconciliation.RosterCheck;
 import io.balticrelay.protocol.reconciliation.StatementSet;
@@ -37,7 +37,7 @@ final class DraftEncryptor {
   private final NodeContext context;
   private final StatementSet statements;
   private final ForkGuard guard;
-  private final Alarm retryAlarm;
+  private final Timer retryTimer;
   private final RosterCheck rosterCheck;
 
   /** The unencrypted drafts that existed when the present round of {@link #rosterCheck} began. */
@@ -45,19 +45,19 @@ final class DraftEncryptor {
 
   private boolean isSyncing;
 
-  /** The required statements for which {@link #checkKeySpread} has last succeeded. */
+  /** The required statements for which {@link #checkKeyPropagation} has last succeeded. */
   private List<Long> spreadStatements = List.of();
 
   private long keyDeadlineMillis = -1;
 
-  /** Takes the {@code retryAlarm} that tries to sequence the drafts again. */
-  DraftEncryptor(Channel channel, StatementSet statements, ForkGuard guard, Alarm retryAlarm) {
-    this.retryAlarm = retryAlarm;
+  /** Takes the {@code retryTimer} that tries to sequence the drafts again. */
+  DraftEncryptor(Channel channel, StatementSet statements, ForkGuard guard, Timer retryTimer) {
+    this.retryTimer = retryTimer;
     this.channel = channel;
     this.context = channel.getContext();
     this.statements = statements;
     this.guard = guard;
-    this.rosterCheck = new RosterCheck(channel, retryAlarm);
+    this.rosterCheck = new RosterCheck(channel, retryTimer);
   }
 
   boolean needsKey(Post draft) {
@@ -102,7 +102,7 @@ final class DraftEncryptor {
               isSyncing = false;
               if (failure == null) {
                 replaceDrafts(drafts, encryptedPosts);
-                retryAlarm.scheduleWithin(0);
+                retryTimer.scheduleWithin(0);
               }
             });
   }
@@ -118,7 +118,7 @@ final class DraftEncryptor {
   }
 
   /** Returns whether the peers have had the time to receive the keys of the encrypted drafts. */
-  boolean checkKeySpread() {
+  boolean checkKeyPropagation() {
     List<Long> required =
         context.getPrivacyPolicy().findRequiredStatements(channel.getId(), statements);
     if (spreadStatements.equals(required)) {
@@ -134,7 +134,7 @@ final class DraftEncryptor {
       return true;
     }
     if (!isLate) {
-      retryAlarm.scheduleWithin(KEY_POLL_MILLIS);
+      retryTimer.scheduleWithin(KEY_POLL_MILLIS);
     }
     return false;
   }

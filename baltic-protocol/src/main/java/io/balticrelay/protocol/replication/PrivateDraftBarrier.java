@@ -24,7 +24,7 @@ final class PrivateDraftBarrier {
   private final DraftIndex draftIndex;
 
   /** Whether the peers have had the time to receive the keys of the encrypted drafts. */
-  private boolean isKeySpread;
+  private boolean isKeyPropagated;
 
   private int stallSeconds;
   private final StoredValue storedStallSeconds;
@@ -56,7 +56,7 @@ final class PrivateDraftBarrier {
       return false;
     }
     for (Post draft : drafts) {
-      if (!isKeySpread || context.getPrivacyPolicy().needsKey(channel.getId(), draft)) {
+      if (!isKeyPropagated || context.getPrivacyPolicy().needsKey(channel.getId(), draft)) {
         return true;
       } else if (draft.getTag() == tag) {
         break;
@@ -65,8 +65,8 @@ final class PrivateDraftBarrier {
     return false;
   }
 
-  void setKeySpread(boolean isKeySpread) {
-    this.isKeySpread = isKeySpread;
+  void setKeyPropagated(boolean isKeyPropagated) {
+    this.isKeyPropagated = isKeyPropagated;
   }
 
   void restartTimeout() {

@@ -1,7 +1,7 @@
 package io.balticrelay.protocol.replication;
 
 import io.balticrelay.protocol.channel.NodeContext;
-import io.balticrelay.protocol.context.Alarm;
+import io.balticrelay.protocol.context.Timer;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.message.HeaderExtension;
 import io.balticrelay.protocol.reconciliation.Statement;
@@ -38,7 +38,7 @@ public final class SavedLengths {
   private final ChannelId channel;
   private final NodeContext context;
   private final StatementSet statements;
-  private final Alarm alarm;
+  private final Timer timer;
   private final LengthPublisher publisher;
 
   /** In the order of their last change. */
@@ -66,7 +66,7 @@ public final class SavedLengths {
     this.channel = channel;
     this.context = context;
     this.statements = statements;
-    this.alarm = context.createAlarm(this::signStatement);
+    this.timer = context.createTimer(this::signStatement);
     statements.getStatements(KIND).forEach(this::readStatement);
     statements.addListener(statement -> readStatement(statement).forEach(listener));
   }
@@ -100,7 +100,7 @@ public final class SavedLengths {
     if (awaitedChannels.isEmpty()) {
       schedulePromptStatement();
     } else if (!unpublished.isEmpty()) {
-      alarm.scheduleWithin(
+      timer.scheduleWithin(
           ((long) POST_TIMEOUT_MILLIS * awaitedChannels.size()) << backoffExponent);
     }
   }
@@ -118,7 +118,7 @@ public final class SavedLengths {
   /** Publishes the new lengths within {@link #POST_TIMEOUT_MILLIS}. */
   void schedulePromptStatement() {
     if (!unpublished.isEmpty()) {
-      alarm.scheduleWithin(context.getTimeMillis() < busyEndMillis ? POST_TIMEOUT_MILLIS : 0);
+      timer.scheduleWithin(context.getTimeMillis() < busyEndMillis ? POST_TIMEOUT_MILLIS : 0);
     }
   }
 
@@ -137,11 +137,11 @@ public final class SavedLengths {
   private void markPublished() {
     busyEndMillis = context.getTimeMillis() + BUSY_MILLIS;
     unpublished.clear();
-    alarm.cancel();
+    timer.cancel();
   }
 
   void close() {
-    alarm.cancel();
+    timer.cancel();
   }
 
   private boolean raiseLength(ChannelId other, long length) {

@@ -2,7 +2,7 @@ package io.balticrelay.protocol.retention;
 
 import io.balticrelay.protocol.channel.Channel;
 import io.balticrelay.protocol.channel.NodeContext;
-import io.balticrelay.protocol.context.Alarm;
+import io.balticrelay.protocol.context.Timer;
 
 /**
  * Keeps history that a device has fetched only as a holder out of its streams, and appends it to
@@ -18,7 +18,7 @@ final class HiddenHistory {
   private final NodeContext context;
   private final ProvisionalFloors floors;
   private final Runnable progressListener;
-  private final Alarm alarm;
+  private final Timer timer;
   private boolean isSyncPending;
   private boolean isClosed;
 
@@ -27,7 +27,7 @@ final class HiddenHistory {
     this.context = channel.getContext();
     this.floors = floors;
     this.progressListener = progressListener;
-    this.alarm = context.createAlarm(this::deliverBatch);
+    this.timer = context.createTimer(this::deliverBatch);
     channel.getLog().setHiddenFloorTest(floors::isHidden);
   }
 
@@ -40,7 +40,7 @@ final class HiddenHistory {
   /** Defers the delivery to another task, because a follow sets its {@code since} afterwards. */
   void scheduleDelivery() {
     if (isDeliveryPending()) {
-      alarm.scheduleWithin(0);
+      timer.scheduleWithin(0);
     }
   }
 
@@ -58,7 +58,7 @@ final class HiddenHistory {
           }
         });
     if (!isSyncPending) {
-      alarm.scheduleWithin(RETRY_MILLIS);
+      timer.scheduleWithin(RETRY_MILLIS);
       return;
     }
     context
@@ -68,7 +68,7 @@ final class HiddenHistory {
             failure -> {
               isSyncPending = false;
               if (!isClosed) {
-                alarm.scheduleWithin(failure == null ? 0 : RETRY_MILLIS);
+                timer.scheduleWithin(failure == null ? 0 : RETRY_MILLIS);
                 progressListener.run();
               }
             });
@@ -76,6 +76,6 @@ final class HiddenHistory {
 
   void close() {
     isClosed = true;
-    alarm.cancel();
+    timer.cancel();
   }
 }

@@ -77,7 +77,7 @@ public final class LogPruner {
 
   private void scheduleChecks() {
     context
-        .createAlarm(
+        .createTimer(
             () -> {
               clock.detectStep();
               scheduleChecks();

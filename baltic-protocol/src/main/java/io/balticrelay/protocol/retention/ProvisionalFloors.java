@@ -379,7 +379,7 @@ final class ProvisionalFloors {
   }
 
   /** Returns whether a signed message in the log shows that owed ones are missing. */
-  boolean hasOwedHistory() {
+  boolean isBackfillRequired() {
     refreshSnapshot();
     for (int index = owedFloors.size() - 1; index >= 0; index--) {
       FeedFloor floor = owedFloors.get(index);
@@ -396,7 +396,7 @@ final class ProvisionalFloors {
   /**
    * Ends the wait for the owed history. Polls go on, so a holder that returns still supplies it.
    */
-  void forgetOwedHistory() {
+  void clearRequiredBackfill() {
     refreshSnapshot();
     new ArrayList<>(owedFloors).forEach(floor -> forgetFloor(floor.getPosition()));
   }

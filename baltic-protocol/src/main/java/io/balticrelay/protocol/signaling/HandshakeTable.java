@@ -201,7 +201,7 @@ final class HandshakeTable {
     return handshakesByNonce.remove(handshake.offer.nonce(), handshake);
   }
 
-  static void cancelTimer(Scheduler.@Nullable Timer timer) {
+  static void cancelTimer(Scheduler.@Nullable Cancellable timer) {
     if (timer != null) {
       timer.cancel();
     }

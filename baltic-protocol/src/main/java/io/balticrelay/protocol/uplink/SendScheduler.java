@@ -3,7 +3,7 @@ package io.balticrelay.protocol.uplink;
 import io.balticrelay.protocol.channel.ChannelPeer;
 import io.balticrelay.protocol.channel.Link;
 import io.balticrelay.protocol.channel.NodeContext;
-import io.balticrelay.protocol.context.Alarm;
+import io.balticrelay.protocol.context.Timer;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.port.UplinkStatus;
 import io.balticrelay.protocol.wire.Lane;
@@ -64,7 +64,7 @@ public final class SendScheduler {
   private static final int MAX_TRANSPORT_QUEUE_MILLIS = 500;
 
   private final NodeContext context;
-  private final Alarm pollTimer;
+  private final Timer pollTimer;
   private final Map<ChannelId, Tree> trees = new LinkedHashMap<>();
   private final Map<ChannelPeer, PeerQueue> queues = new LinkedHashMap<>();
   private final Set<Link> shedLinks = new LinkedHashSet<>();
@@ -123,7 +123,7 @@ public final class SendScheduler {
 
   public SendScheduler(NodeContext context) {
     this.context = context;
-    pollTimer = context.createAlarm(this::serveQueues);
+    pollTimer = context.createTimer(this::serveQueues);
   }
 
   public void addTree(ChannelId channel, Tree tree) {

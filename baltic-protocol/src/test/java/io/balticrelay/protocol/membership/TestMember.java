@@ -138,7 +138,7 @@ final class TestMember
           }
 
           @Override
-          public Timer schedule(long delayMillis, Runnable task) {
+          public Cancellable schedule(long delayMillis, Runnable task) {
             return network.schedule(
                 delayMillis,
                 () -> {

@@ -23,7 +23,7 @@ import java.util.function.BooleanSupplier;
 final class TestNetwork {
   static final int DELAY_MILLIS = 20;
 
-  private static final class Event implements Scheduler.Timer {
+  private static final class Event implements Scheduler.Cancellable {
     final long timeMillis;
     final long order;
     Runnable task;
@@ -119,7 +119,7 @@ final class TestNetwork {
     return timeMillis;
   }
 
-  Scheduler.Timer schedule(long delayMillis, Runnable task) {
+  Scheduler.Cancellable schedule(long delayMillis, Runnable task) {
     Event event = new Event(timeMillis + delayMillis, eventCount++, task);
     events.add(event);
     return event;

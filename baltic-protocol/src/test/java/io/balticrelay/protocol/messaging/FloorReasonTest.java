@@ -182,7 +182,7 @@ class FloorReasonTest extends RetentionFleet {
   }
 
   @Test
-  void forgetsOwedHistoryForOperatorAndStillFetchesIt() {
+  void clearsRequiredBackfillForOperatorAndStillFetchesIt() {
     FakeDevice phone = addSinceFollower();
     phone.service.setSince(CHANNEL, 0);
     assertThat(phone.getStatus().syncState()).isEqualTo(SyncState.BEHIND);

@@ -20,7 +20,7 @@ final class VirtualScheduler implements Scheduler {
   }
 
   @Override
-  public Timer schedule(long delayMillis, Runnable task) {
+  public Cancellable schedule(long delayMillis, Runnable task) {
     boolean[] isCancelled = {false};
     tasks
         .computeIfAbsent(nowMillis + delayMillis, unused -> new ArrayDeque<>())

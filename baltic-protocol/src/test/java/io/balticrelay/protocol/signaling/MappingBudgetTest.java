@@ -30,7 +30,7 @@ class MappingBudgetTest {
             }
 
             @Override
-            public Timer schedule(long delayMillis, Runnable task) {
+            public Cancellable schedule(long delayMillis, Runnable task) {
               throw new AssertionError("the budget has no timer");
             }
           });

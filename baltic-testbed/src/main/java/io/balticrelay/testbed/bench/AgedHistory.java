@@ -14,7 +14,7 @@ import io.balticrelay.protocol.message.VerifiedRange;
 import io.balticrelay.protocol.port.ChannelLog;
 import io.balticrelay.store.ChannelReader;
 import io.balticrelay.store.DiskStore;
-import io.balticrelay.store.StoredMessage;
+import io.balticrelay.store.record.StoredMessage;
 import io.balticrelay.testbed.workload.Payloads;
 import java.io.IOException;
 import java.nio.ByteBuffer;

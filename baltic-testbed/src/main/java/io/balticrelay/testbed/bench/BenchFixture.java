@@ -8,7 +8,7 @@ import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.overlay.NatType;
 import io.balticrelay.store.ChannelReader;
 import io.balticrelay.store.DiskStore;
-import io.balticrelay.store.StoredMessage;
+import io.balticrelay.store.record.StoredMessage;
 import io.balticrelay.testbed.fleet.FileTrees;
 import io.balticrelay.testbed.history.HistoryCache;
 import io.balticrelay.testbed.jvm.NodeJvm;

@@ -162,7 +162,7 @@ final class NettyNetwork implements Network {
   }
 
   @Override
-  public Scheduler.Timer scheduleTask(long delayMicros, Runnable task) {
+  public Scheduler.Cancellable scheduleTask(long delayMicros, Runnable task) {
     Future<?> future =
         eventLoop.schedule(
             () -> {

@@ -39,11 +39,11 @@ public final class VirtualProcess implements Scheduler {
   }
 
   @Override
-  public Timer schedule(long delayMillis, Runnable task) {
+  public Cancellable schedule(long delayMillis, Runnable task) {
     return scheduleMicros(delayMillis * 1000, task);
   }
 
-  public Timer scheduleMicros(long delayMicros, Runnable task) {
+  public Cancellable scheduleMicros(long delayMicros, Runnable task) {
     TimerEvent timer = new TimerEvent(task, getClockMicros() + delayMicros);
     loop.schedule(loop.getTimeMicros() + delayMicros, timer);
     return timer;
@@ -128,7 +128,7 @@ public final class VirtualProcess implements Scheduler {
     resumeProcess();
   }
 
-  private final class TimerEvent extends Event implements Timer {
+  private final class TimerEvent extends Event implements Cancellable {
     private final long dueClockMicros;
     private @Nullable Runnable task;
 

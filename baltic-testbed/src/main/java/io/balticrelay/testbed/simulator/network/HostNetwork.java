@@ -52,7 +52,7 @@ final class HostNetwork implements Network, SimulatedTcpStream.Listener {
   }
 
   @Override
-  public Scheduler.Timer scheduleTask(long delayMicros, Runnable task) {
+  public Scheduler.Cancellable scheduleTask(long delayMicros, Runnable task) {
     return process.scheduleMicros(delayMicros, task);
   }
 

@@ -1,0 +1,151 @@
+package io.balticrelay.store.context;
+
+import io.balticrelay.store.file.Disk;
+import io.balticrelay.store.file.FileCache;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** A file that one thread appends to while another syncs it. Its first write creates it. */
+public final class AppendFile implements Closeable {
+  private final StoreContext context;
+  private final Path path;
+
+  /** Whether a recovery rebuilds the file, so that an append need not check for a truncation. */
+  private final boolean isDerived;
+
+  private long size;
+
+  /** Whether the file may have bytes beyond {@link #size}, from a crash or a failed write. */
+  private boolean hasStaleTail = true;
+
+  /** The file system's identity of the file, from its first use. */
+  private volatile @Nullable Object fileKey;
+
+  private volatile long syncedSize;
+  private boolean areDirectoriesSynced;
+  private volatile boolean isClosed;
+
+  /**
+   * A failed sync, or the loss of the file. Permanent, because the operating system may drop the
+   * dirty pages after a failed sync.
+   */
+  private volatile @Nullable IOException syncFailure;
+
+  /**
+   * Continues a file after its first {@code size} bytes, of which {@code syncedSize} are durable.
+   */
+  public AppendFile(
+      StoreContext context, Path path, long size, long syncedSize, boolean isDerived) {
+    this.isDerived = isDerived;
+    this.context = context;
+    this.path = path;
+    this.size = size;
+    this.syncedSize = syncedSize;
+  }
+
+  public long getSize() {
+    return size;
+  }
+
+  public long getSyncedSize() {
+    return syncedSize;
+  }
+
+  public boolean hasSyncFailed() {
+    return syncFailure != null;
+  }
+
+  /** Appends all of {@code bytes}, or none. */
+  public void appendBytes(ByteBuffer bytes) throws IOException {
+    requireUsableFile();
+    if (size == 0 && !Files.exists(path)) {
+      context.lock().requireIntactStore();
+      Files.createDirectories(Disk.getParent(path));
+      Files.createFile(path);
+    }
+    try (FileCache.OpenFile file = openFile()) {
+      if (!isDerived && file.channel.size() < size) {
+        throw new NoSuchFileException(path.toString(), null, "another program has truncated it");
+      }
+      if (hasStaleTail) {
+        file.channel.truncate(size);
+      }
+      hasStaleTail = true;
+      int byteCount = bytes.remaining();
+      Disk.writeFully(file.channel, bytes, size);
+      size += byteCount;
+      hasStaleTail = false;
+    } catch (NoSuchFileException e) {
+      syncFailure = e;
+      throw e;
+    }
+  }
+
+  /** Makes the first {@code targetSize} bytes durable at the path. Callable from any thread. */
+  public synchronized void syncPrefix(long targetSize) throws IOException {
+    if (targetSize <= syncedSize && syncFailure == null) {
+      return;
+    }
+    requireUsableFile();
+    try (FileCache.OpenFile file = openFile()) {
+      file.channel.force(false);
+      BasicFileAttributes attributes = Files.readAttributes(path, BasicFileAttributes.class);
+      // Windows has no file keys, but an earlier copy of the file lacks the last write.
+      if (!Objects.equals(fileKey, attributes.fileKey()) || attributes.size() < targetSize) {
+        throw new NoSuchFileException(path.toString(), null, "another program has replaced it");
+      }
+      context.lock().recordSync();
+      for (Path directory = Disk.getParent(path);
+          !areDirectoriesSynced;
+          directory = Disk.getParent(directory)) {
+        context.disk().syncDirectory(directory);
+        areDirectoriesSynced = directory.equals(context.getDirectory());
+      }
+    } catch (IOException e) {
+      syncFailure = e;
+      throw e;
+    }
+    syncedSize = targetSize;
+  }
+
+  /** Closes the file, and removes the bytes that no sync has covered. */
+  public synchronized void discardUnsyncedBytes() throws IOException {
+    close();
+    try (FileCache.OpenFile file = context.files().openForWriting(path)) {
+      file.channel.truncate(syncedSize);
+    } catch (NoSuchFileException expected) {
+      // No bytes are left.
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    isClosed = true;
+    context.files().evictFiles(path);
+  }
+
+  private void requireUsableFile() throws IOException {
+    IOException failure = syncFailure;
+    if (failure != null) {
+      throw new IOException("a sync has failed: " + failure.getMessage(), failure);
+    }
+    if (isClosed) {
+      throw new ClosedChannelException();
+    }
+  }
+
+  private FileCache.OpenFile openFile() throws IOException {
+    if (fileKey == null) {
+      fileKey = Disk.readFileKey(path);
+    }
+    return context.files().openForWriting(path);
+  }
+}

@@ -1,0 +1,335 @@
+package io.balticrelay.store.file;
+
+import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.port.MessageStore.SyncCallback;
+import io.balticrelay.protocol.port.StoreException;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Syncs a store's modified files on a sync thread. One round runs at a time, and all requests that
+ * arrive during it share the next. A channel whose sync hangs leaves the rounds until that ends,
+ * and only the requests that cover it wait. The device's files leave them likewise; every request
+ * covers those, but readers still get the channels' messages. Confined to the protocol thread.
+ */
+public final class GroupCommitter {
+  private static final int HUNG_TICK_COUNT = 6;
+  private static final int REPORT_INTERVAL_TICK_COUNT = 30;
+
+  /** Each blocks a thread. If more hang, the whole disk probably does. */
+  private static final int MAX_HUNG_SYNC_COUNT = 8;
+
+  private final Executor protocolExecutor;
+  private final Executor diskExecutor;
+  private final StoreLock lock;
+  private final Consumer<StoreException> failureListener;
+  private final Set<Syncable> modifiedFiles = new LinkedHashSet<>();
+  private final Deque<Request> requests = new ArrayDeque<>();
+
+  /** Has one element for each hung sync: null for a file of the device. */
+  private final List<@Nullable ChannelId> hungChannels = new ArrayList<>();
+
+  private final List<FileSync> hungSyncs = new ArrayList<>();
+  private @Nullable Round runningRound;
+
+  /** Whether a round is due without a request, since its usual requester waits for a hung sync. */
+  private boolean hasUnrequestedWrites;
+
+  private volatile boolean isClosed;
+
+  public GroupCommitter(
+      Executor protocolExecutor,
+      Executor diskExecutor,
+      StoreLock lock,
+      Consumer<StoreException> failureListener) {
+    this.protocolExecutor = protocolExecutor;
+    this.diskExecutor = diskExecutor;
+    this.lock = lock;
+    this.failureListener = failureListener;
+  }
+
+  public void markModified(Syncable file) {
+    if (lock.isReadOnly()) {
+      return; // No file has changed, and a failed commit would close its log for a recovery.
+    }
+    modifiedFiles.add(file);
+    if (!hungChannels.isEmpty() && !hasUnrequestedWrites) {
+      hasUnrequestedWrites = true;
+      scheduleTask(this::startRoundIfIdle);
+    }
+  }
+
+  /** Withdraws {@link #markModified}. */
+  public void discardFile(Syncable file) {
+    modifiedFiles.remove(file);
+  }
+
+  /** With a {@code channel}, the callback gets no failure of another channel's files. */
+  public void requestSync(@Nullable ChannelId channel, SyncCallback callback) {
+    requestFilteredSync(other -> channel == null || channel.equals(other), callback);
+  }
+
+  /**
+   * The callback gets the failures of the device's files, and of the channels that pass {@code
+   * isCovered}.
+   */
+  public void requestFilteredSync(Predicate<ChannelId> isCovered, SyncCallback callback) {
+    requests.add(new Request(isCovered, callback));
+    startRoundIfIdle();
+  }
+
+  public void requestCommit(Syncable file) {
+    markModified(file);
+    // It covers no channel, so that such requests do not accumulate during a hung sync.
+    requestFilteredSync(channel -> false, failure -> {});
+  }
+
+  /** Runs {@code task} later on the protocol thread, unless the store is closed. Thread-safe. */
+  public void scheduleTask(Runnable task) {
+    if (!isClosed) {
+      protocolExecutor.execute(
+          () -> {
+            if (!isClosed) {
+              task.run();
+            }
+          });
+    }
+  }
+
+  /** Runs {@code task} on a disk thread, and its result on the protocol thread. */
+  public void runInBackground(Supplier<Runnable> task) {
+    if (!isClosed) {
+      diskExecutor.execute(() -> scheduleTask(task.get()));
+    }
+  }
+
+  public void close() {
+    isClosed = true;
+  }
+
+  public boolean isSyncHung(ChannelId channel) {
+    FileSync sync = runningRound == null ? null : runningRound.currentSync;
+    // A hung sync that the round cannot leave, or of a device's file, delays every channel.
+    return hungChannels.contains(channel)
+        || isDeviceSyncHung()
+        || (sync != null && !sync.isSettled.get() && sync.tickCount >= HUNG_TICK_COUNT);
+  }
+
+  private boolean isDeviceSyncHung() {
+    return hungChannels.contains(null);
+  }
+
+  /** Called once a second. Lets the running round continue without a file whose sync hangs. */
+  public void runMaintenance() {
+    for (FileSync hung : hungSyncs) {
+      if (++hung.tickCount % REPORT_INTERVAL_TICK_COUNT == 0) {
+        reportHungSync(hung);
+      }
+    }
+    Round round = runningRound;
+    FileSync sync = round == null ? null : round.currentSync;
+    if (round == null || sync == null) {
+      return;
+    } else if (++sync.tickCount % REPORT_INTERVAL_TICK_COUNT == HUNG_TICK_COUNT) {
+      reportHungSync(sync);
+    }
+    ChannelId channel = sync.file.getChannel();
+    if (sync.tickCount >= HUNG_TICK_COUNT
+        && hungChannels.size() < MAX_HUNG_SYNC_COUNT
+        && sync.isSettled.compareAndSet(false, true)) {
+      sync.isDetached = true;
+      hungChannels.add(channel);
+      round.skippedChannels.add(channel);
+      hasUnrequestedWrites = true;
+      hungSyncs.add(sync);
+      runInBackground(round::syncFiles);
+    }
+  }
+
+  private void reportHungSync(FileSync sync) {
+    failureListener.accept(
+        Disk.createFailure(
+            "sync",
+            sync.file.getDirectory(),
+            new IOException("a sync has not ended within " + (sync.tickCount - 1) + " s")));
+  }
+
+  private void startRoundIfIdle() {
+    if (runningRound != null
+        || isClosed
+        || !(hasUnrequestedWrites
+            || (!isDeviceSyncHung()
+                && requests.stream().anyMatch(request -> !request.coversAny(hungChannels))))) {
+      return;
+    }
+    hasUnrequestedWrites = false;
+    Round round = new Round();
+    runningRound = round;
+    List<Syncable> files = new ArrayList<>(modifiedFiles);
+    files.removeIf(file -> hungChannels.contains(file.getChannel()));
+    files.forEach(modifiedFiles::remove);
+    for (Syncable file : files) {
+      round.syncs.add(new FileSync(file));
+    }
+    if (files.isEmpty()) {
+      scheduleTask(round.syncFiles());
+    } else {
+      runInBackground(round::syncFiles);
+    }
+  }
+
+  /**
+   * A round without writes needs this too, since an acknowledgement of older messages follows it.
+   */
+  private @Nullable StoreException checkStore() {
+    try {
+      lock.requireIntactStore();
+      return null;
+    } catch (IOException e) {
+      return Disk.createFailure("sync", lock.getDirectory(), e);
+    }
+  }
+
+  private void finishRound(Round round, @Nullable StoreException storeLoss) {
+    try {
+      List<FileSync> syncs = new ArrayList<>(round.syncs);
+      syncs.removeIf(sync -> sync.isDetached);
+      finishSyncs(syncs, storeLoss);
+      List<Request> answered = new ArrayList<>(round.coveredRequests);
+      answered.removeIf(request -> request.coversAny(round.skippedChannels));
+      for (Request request : answered) {
+        requests.remove(request);
+        request.callback.onResult(request.failure);
+      }
+    } finally {
+      runningRound = null;
+      startRoundIfIdle();
+    }
+  }
+
+  /** The requests that have waited for {@code sync} are answered by the next round. */
+  private void finishHungSync(FileSync sync, @Nullable StoreException storeLoss) {
+    try {
+      finishSyncs(List.of(sync), storeLoss);
+    } finally {
+      hungChannels.remove(sync.file.getChannel());
+      hungSyncs.remove(sync);
+      hasUnrequestedWrites = true;
+      startRoundIfIdle();
+    }
+  }
+
+  private void finishSyncs(List<FileSync> syncs, @Nullable StoreException storeLoss) {
+    List<FileSync> failedSyncs = new ArrayList<>(0);
+    for (FileSync sync : syncs) {
+      boolean isDurable = sync.failure == null && storeLoss == null;
+      if (!isDurable) {
+        failedSyncs.add(sync);
+        modifiedFiles.add(sync.file);
+      }
+      sync.commit.finishCommit(isDurable);
+    }
+    StoreException anyFailure =
+        storeLoss != null ? storeLoss : findFailure(failedSyncs, channel -> true);
+    if (anyFailure != null) {
+      failureListener.accept(anyFailure);
+    }
+    // A failure also discards the writes that later requests cover.
+    for (Request request : anyFailure == null ? List.<Request>of() : requests) {
+      if (request.failure == null) {
+        request.failure =
+            storeLoss != null ? storeLoss : findFailure(failedSyncs, request.isCovered);
+      }
+    }
+  }
+
+  private static @Nullable StoreException findFailure(
+      List<FileSync> failedSyncs, Predicate<ChannelId> isCovered) {
+    for (FileSync sync : failedSyncs) {
+      ChannelId channel = sync.file.getChannel();
+      if (channel == null || isCovered.test(channel)) {
+        return sync.failure;
+      }
+    }
+    return null;
+  }
+
+  private final class Round {
+    final List<Request> coveredRequests =
+        isDeviceSyncHung() ? List.of() : new ArrayList<>(requests);
+    final Set<@Nullable ChannelId> skippedChannels = new HashSet<>(hungChannels);
+    final List<FileSync> syncs = new ArrayList<>();
+    final AtomicInteger nextIndex = new AtomicInteger();
+    volatile @Nullable FileSync currentSync;
+
+    /** Runs on a sync thread, which another replaces if it hangs. Returns the continuation. */
+    Runnable syncFiles() {
+      while (nextIndex.get() < syncs.size()) {
+        FileSync sync = syncs.get(nextIndex.getAndIncrement());
+        currentSync = sync;
+        sync.syncFile();
+        if (!sync.isSettled.compareAndSet(false, true)) {
+          StoreException storeLoss = checkStore();
+          return () -> finishHungSync(sync, storeLoss);
+        }
+      }
+      StoreException storeLoss = checkStore();
+      return () -> finishRound(this, storeLoss);
+    }
+  }
+
+  private static final class Request {
+    final Predicate<ChannelId> isCovered;
+    final SyncCallback callback;
+    @Nullable StoreException failure;
+
+    Request(Predicate<ChannelId> isCovered, SyncCallback callback) {
+      this.isCovered = isCovered;
+      this.callback = callback;
+    }
+
+    boolean coversAny(Collection<@Nullable ChannelId> channels) {
+      return !channels.isEmpty()
+          && channels.stream().anyMatch(channel -> channel == null || isCovered.test(channel));
+    }
+  }
+
+  private static final class FileSync {
+    final Syncable file;
+    final Syncable.Commit commit;
+
+    /** Set by the sync's end or by its timeout, whichever comes first. */
+    final AtomicBoolean isSettled = new AtomicBoolean();
+
+    @Nullable StoreException failure;
+    int tickCount;
+    boolean isDetached;
+
+    FileSync(Syncable file) {
+      this.file = file;
+      this.commit = file.prepareCommit();
+    }
+
+    void syncFile() {
+      try {
+        commit.syncWrites();
+      } catch (IOException e) {
+        failure = Disk.createFailure("sync", file.getDirectory(), e);
+      }
+    }
+  }
+}

@@ -1,0 +1,181 @@
+package io.balticrelay.store.index;
+
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.message.FeedPosition;
+import io.balticrelay.protocol.message.Hash;
+import io.balticrelay.protocol.message.MessageRange;
+import io.balticrelay.protocol.message.Post;
+import io.balticrelay.store.file.Blocks;
+import io.balticrelay.store.file.FileCache;
+import io.balticrelay.store.record.Arrival;
+import io.balticrelay.store.record.Branch;
+import io.balticrelay.store.record.Extent;
+import io.balticrelay.store.record.RecordBody;
+import io.balticrelay.store.record.StoredMessage;
+import io.balticrelay.store.row.Rows;
+import io.balticrelay.store.row.Rows.PostRow;
+import io.balticrelay.store.segment.SegmentDirectory;
+import java.io.IOException;
+import java.nio.Buffer;
+import java.nio.ByteBuffer;
+import java.nio.channels.ClosedByInterruptException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads and checks messages for one operation, with one disk read for consecutive messages of the
+ * same record. Not thread-safe.
+ */
+public final class RecordReader {
+  private final FileCache files;
+  private final SegmentDirectory directory;
+  private final IndexView view;
+  private final DamageHandler damageHandler;
+
+  // The last original record, and the last one that repairs another.
+  private final long[] cachedPositions = {-1, -1};
+  private final @Nullable RecordBody[] cachedBodies = new RecordBody[2];
+  private final @Nullable IOException[] cachedFailures = new IOException[2];
+
+  RecordReader(
+      FileCache files, SegmentDirectory directory, IndexView view, DamageHandler damageHandler) {
+    this.files = files;
+    this.directory = directory;
+    this.view = view;
+    this.damageHandler = damageHandler;
+  }
+
+  public IndexView getView() {
+    return view;
+  }
+
+  /**
+   * Returns a message of {@code extent}, or null if it is damaged or counts as lost.
+   *
+   * @throws IOException for failures that say nothing about the record, such as a read error
+   */
+  public @Nullable Message readMessage(Extent extent, long sequence) throws IOException {
+    RecordBody body = readBody(0, extent.getPosition(), extent.getBodyBytes());
+    Message message = selectMessage(body, extent.getRecordIndex(sequence), extent, sequence);
+    long[] repair = message == null ? view.findRepair(extent, sequence) : null;
+    if (repair != null) {
+      body = readBody(1, Rows.getPosition(repair), (int) repair[5]);
+      message = selectMessage(body, (int) repair[6], extent, sequence);
+    }
+    IOException failure =
+        cachedFailures[0] != null || repair == null ? cachedFailures[0] : cachedFailures[1];
+    if (message == null && !damageHandler.onDamage(extent, sequence) && failure != null) {
+      throw failure;
+    }
+    return message;
+  }
+
+  public @Nullable Message readMessage(PostRow post) throws IOException {
+    return readMessage(
+        view.getExtent(post.author(), post.branch(), post.sequence()), post.sequence());
+  }
+
+  /** Returns the hash of a message that {@code branch} holds, or null if it is damaged. */
+  public @Nullable Hash readHash(MemberId author, Branch branch, long sequence) throws IOException {
+    if (sequence == branch.getLastSequence()) {
+      return branch.getLastHash();
+    }
+    Message message =
+        readMessage(view.getExtent(author.value(), branch.getIndex(), sequence), sequence);
+    return message == null ? null : message.getHash();
+  }
+
+  /** Takes the body at {@code position}, which then needs no read. */
+  public void cacheBody(long position, @Nullable RecordBody body) {
+    cachedPositions[0] = position;
+    cachedBodies[0] = body;
+    cachedFailures[0] = null;
+  }
+
+  /** Reads the body of {@code extent}. Its messages are valid until {@code buffer} is reused. */
+  public void loadBody(Extent extent, ByteBuffer buffer) throws IOException {
+    ((Buffer) buffer).clear().limit(Math.min(extent.getBodyBytes(), buffer.capacity()));
+    fillCache(0, extent.getPosition(), buffer);
+  }
+
+  private @Nullable RecordBody readBody(int cacheIndex, long position, int bodyBytes)
+      throws IOException {
+    if (cachedPositions[cacheIndex] != position) {
+      fillCache(
+          cacheIndex,
+          position,
+          ByteBuffer.allocate(Math.min(bodyBytes, RecordBody.MAX_BLOCK_BYTES)));
+    }
+    return cachedBodies[cacheIndex];
+  }
+
+  /** A failure is deferred, because another record may have a copy of the message. */
+  private void fillCache(int cacheIndex, long position, ByteBuffer buffer) throws IOException {
+    cachedPositions[cacheIndex] = position;
+    cachedBodies[cacheIndex] = null;
+    cachedFailures[cacheIndex] = null;
+    try {
+      directory.fillBuffer(files, position, buffer);
+      cachedBodies[cacheIndex] = Blocks.decodeBlock(buffer, RecordBody::readFrom);
+    } catch (ClosedByInterruptException e) {
+      throw e;
+    } catch (IOException e) {
+      cachedFailures[cacheIndex] = e;
+    }
+  }
+
+  private static @Nullable Message selectMessage(
+      @Nullable RecordBody body, int index, Extent extent, long sequence) {
+    if (body == null) {
+      return null;
+    }
+    MessageRange range = body.range();
+    boolean isExpected =
+        range.author().value() == extent.getAuthor()
+            && range.firstSequence() + index == sequence
+            && index < range.posts().size()
+            && extent.matchesPost(sequence, range.posts().get(index));
+    return isExpected ? new Message(body, index) : null;
+  }
+
+  /** Receives each message that has no readable copy. */
+  public interface DamageHandler {
+    /** Returns whether the message already counts as lost or is pruned. */
+    boolean onDamage(Extent extent, long sequence) throws IOException;
+  }
+
+  /** The message at {@code index} of a record. */
+  public record Message(RecordBody body, int index) {
+    public Post getPost() {
+      return body.range().posts().get(index);
+    }
+
+    public Hash getHash() {
+      return body.getHash(index);
+    }
+
+    public FeedPosition getPosition() {
+      return new FeedPosition(
+          body.range().author(), body.range().firstSequence() + index, getHash());
+    }
+
+    /** Returns whether it is the record's last message, whose signature the record holds. */
+    public boolean isSigned() {
+      return index == body.range().posts().size() - 1;
+    }
+
+    public StoredMessage toStoredMessage(long offset, int prefixHash, Arrival arrival) {
+      Post post = getPost();
+      MessageRange range = body.range();
+      return new StoredMessage(
+          offset,
+          range.author(),
+          range.firstSequence() + index,
+          post.id(),
+          post.header(),
+          ByteBuffer.wrap(post.copyPayload()),
+          body.hashes().getInt(index * Hash.BYTES),
+          prefixHash,
+          arrival);
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** The format of log records, and the position of their messages in a feed. */
+package io.balticrelay.store.record;

@@ -1,0 +1,90 @@
+package io.balticrelay.store.row;
+
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
+import io.balticrelay.protocol.wire.MalformedDataException;
+import io.balticrelay.protocol.wire.WireReader;
+import io.balticrelay.store.file.Blocks;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * A node of a sorted run's B+ tree. A row of an inner page is the key of a child's last row,
+ * followed by the child's position and size. Each word is stored as its difference from the word
+ * above it.
+ *
+ * @param height 0 for a leaf
+ */
+public record RunPage(int height, List<long[]> rows) {
+  /** The maximum length of a search key. Shorter keys of inner pages are padded with zeros. */
+  public static final int KEY_LENGTH = 6;
+
+  private static final int MAX_VARINT_BYTES = 10;
+
+  public static RunPage readFrom(WireReader reader) {
+    int height = reader.readByte();
+    ByteBuffer content = reader.readBuffer(Blocks.MAX_CONTENT_BYTES);
+    CodedInputStream input = CodedInputStream.newInstance(content);
+    List<long[]> rows = new ArrayList<>();
+    long[] previous = {};
+    try {
+      while (!input.isAtEnd()) {
+        long length =
+            WireReader.requireRange(
+                "row length",
+                input.readUInt32(),
+                height == 0 ? 1 : KEY_LENGTH + 2,
+                content.remaining());
+        long[] row = Arrays.copyOf(previous, (int) length);
+        for (int index = 0; index < row.length; index++) {
+          row[index] += input.readSInt64();
+        }
+        rows.add(row);
+        previous = row;
+      }
+    } catch (IOException e) {
+      throw new MalformedDataException("invalid index page: " + e.getMessage());
+    }
+    return new RunPage(height, rows);
+  }
+
+  public byte[] encodeBlock() throws IOException {
+    int wordCount = rows.size();
+    for (long[] row : rows) {
+      wordCount += row.length;
+    }
+    byte[] content = new byte[wordCount * MAX_VARINT_BYTES];
+    CodedOutputStream output = CodedOutputStream.newInstance(content);
+    long[] previous = {};
+    for (long[] row : rows) {
+      output.writeUInt32NoTag(row.length);
+      for (int index = 0; index < row.length; index++) {
+        output.writeSInt64NoTag(row[index] - (index < previous.length ? previous[index] : 0));
+      }
+      previous = row;
+    }
+    return Blocks.encodeBlock(
+        writer -> {
+          writer.writeByte(height);
+          writer.writeBuffer(ByteBuffer.wrap(content, 0, output.getTotalBytesWritten()));
+        });
+  }
+
+  /** Returns the index of the first row that is not less than {@code key}, or the row count. */
+  public int findRow(long[] key) {
+    int low = 0;
+    int high = rows.size();
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (RowCursor.compareKeys(rows.get(middle), key, key.length) < 0) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+}

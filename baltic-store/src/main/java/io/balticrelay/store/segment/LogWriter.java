@@ -1,0 +1,93 @@
+package io.balticrelay.store.segment;
+
+import io.balticrelay.protocol.message.VerifiedRange;
+import io.balticrelay.store.context.StoreContext;
+import io.balticrelay.store.file.Blocks;
+import io.balticrelay.store.record.RecordBody;
+import io.balticrelay.store.record.RecordHeader;
+import java.io.IOException;
+import java.nio.Buffer;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import org.jspecify.annotations.Nullable;
+
+/** Appends records to a log, and starts a new segment when the last one is full. */
+public final class LogWriter {
+  private static final ThreadLocal<ByteBuffer> RECORD_BUFFERS =
+      ThreadLocal.withInitial(
+          () ->
+              ByteBuffer.allocateDirect(RecordHeader.MAX_BLOCK_BYTES + RecordBody.MAX_BLOCK_BYTES));
+
+  private final StoreContext context;
+  private final SegmentDirectory directory;
+  private ActiveSegment segment;
+
+  public LogWriter(StoreContext context, SegmentDirectory directory, ActiveSegment segment) {
+    this.context = context;
+    this.directory = directory;
+    this.segment = segment;
+  }
+
+  public ActiveSegment getSegment() {
+    return segment;
+  }
+
+  /**
+   * Appends one record, which then ends at the segment's end position.
+   *
+   * @param range null for a floor
+   * @return {@code unsizedHeader} with its sizes
+   */
+  public RecordHeader appendRecord(RecordHeader unsizedHeader, @Nullable VerifiedRange range)
+      throws IOException {
+    if (segment.getSize() >= context.limits().segmentBytes()) {
+      startSegment();
+    }
+    // The body comes first in time, because the header holds its size.
+    ByteBuffer record = RECORD_BUFFERS.get();
+    ((Buffer) record).clear().position(RecordHeader.MAX_BLOCK_BYTES);
+    if (range != null) {
+      Blocks.writeBlock(record, writer -> RecordBody.writeRange(range, writer));
+    }
+    RecordHeader header =
+        unsizedHeader.withSizes(
+            record.position() - RecordHeader.MAX_BLOCK_BYTES, segment.getSyncedSize());
+    int end = record.position();
+    ((Buffer) record).position(0);
+    Blocks.writeBlock(record, header::writeTo);
+    byte[] headerBlock = new byte[record.position()];
+    ((Buffer) record).position(0);
+    record.get(headerBlock);
+    int start = RecordHeader.MAX_BLOCK_BYTES - headerBlock.length;
+    ((Buffer) record).limit(end).position(start);
+    ((Buffer) record.put(headerBlock)).position(start);
+    segment.appendRecord(record, headerBlock);
+    if (range != null) {
+      context
+          .recentRecords()
+          .addRange(directory, segment.getEndPosition() - header.bodyBytes(), range);
+    }
+    return header;
+  }
+
+  /** Starts a segment, and creates its file, so that a restart does not continue the old one. */
+  public void sealSegment() {
+    startSegment();
+    try {
+      if (segment.getSize() == 0) {
+        context.lock().requireIntactStore();
+        Files.createFile(directory.getSegmentPath(segment.getEndPosition()));
+      }
+    } catch (IOException expected) {
+      // The first record creates it, or the next pruning seals the old segment again.
+    }
+  }
+
+  /** Does nothing while the previous segment is unsynced, so at most two can have a torn tail. */
+  private void startSegment() {
+    if (!segment.hasUnsyncedPredecessor() && !segment.hasSyncFailed()) {
+      directory.addSegment(segment.getEndPosition());
+      segment = segment.createSuccessor(context, directory);
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** The key-value state files and the outbox. */
+package io.balticrelay.store.state;
