@@ -1,5 +1,6 @@
 package io.balticrelay.cli;
 
+import io.balticrelay.cli.console.ExitCodes;
 import io.balticrelay.cli.device.ChannelCommand;
 import io.balticrelay.cli.device.ControlCommands;
 import io.balticrelay.cli.device.DeploymentCommand;

@@ -1,5 +1,7 @@
 package io.balticrelay.cli;
 
+import io.balticrelay.cli.console.ExitCodes;
+import io.balticrelay.cli.console.StandardOutput;
 import io.balticrelay.cli.device.NodeRunCommand;
 import java.io.File;
 import java.io.IOException;

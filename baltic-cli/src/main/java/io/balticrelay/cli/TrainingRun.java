@@ -1,5 +1,6 @@
 package io.balticrelay.cli;
 
+import io.balticrelay.cli.console.ExitCodes;
 import io.balticrelay.cli.device.TrainingNodes;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -5,6 +5,7 @@ import static com.tngtech.archunit.core.domain.JavaClass.Predicates.belongToAnyO
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.core.domain.JavaAccess;
@@ -84,6 +85,15 @@ class ArchitectureTest {
         .whereLayer("cli")
         .mayNotBeAccessedByAnyLayer()
         .check(PRODUCT_CLASSES);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"protocol", "store", "transport", "cli"})
+  void packagesHaveNoCycle(String module) {
+    JavaClasses classes =
+        PRODUCT_CLASSES.that(resideInAnyPackage("io.balticrelay." + module + ".."));
+
+    slices().matching("io.balticrelay.(**)").should().beFreeOfCycles().check(classes);
   }
 
   @Test

@@ -2,9 +2,9 @@ package io.balticrelay.node;
 
 import com.google.protobuf.ByteString;
 import io.balticrelay.node.identity.Authority;
+import io.balticrelay.protocol.channel.Statement;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
-import io.balticrelay.protocol.reconciliation.Statement;
 
 /** The text by which the authority replaces the administrator of a private channel. */
 public final class Appointments {

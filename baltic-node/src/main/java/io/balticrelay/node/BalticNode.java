@@ -1,6 +1,7 @@
 package io.balticrelay.node;
 
 import io.balticrelay.node.BalticException.Reason;
+import io.balticrelay.protocol.channel.Statement;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.Credential;
 import io.balticrelay.protocol.identity.MemberId;
@@ -10,7 +11,6 @@ import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.messaging.Messaging;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
 import io.balticrelay.protocol.port.MessageStore.SyncCallback;
-import io.balticrelay.protocol.reconciliation.Statement;
 import io.balticrelay.protocol.signaling.TooManyInvitesException;
 import io.balticrelay.protocol.sync.Digest;
 import java.nio.file.Path;

@@ -1,9 +1,9 @@
 package io.balticrelay.node;
 
 import io.balticrelay.protocol.channel.PrivacyPolicy;
+import io.balticrelay.protocol.channel.Statement;
 import io.balticrelay.protocol.context.Timer;
 import io.balticrelay.protocol.port.Scheduler;
-import io.balticrelay.protocol.reconciliation.Statement;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;

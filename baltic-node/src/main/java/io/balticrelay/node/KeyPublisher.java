@@ -2,13 +2,13 @@ package io.balticrelay.node;
 
 import com.google.protobuf.ByteString;
 import io.balticrelay.protocol.channel.SharedQuota;
+import io.balticrelay.protocol.channel.Statement;
+import io.balticrelay.protocol.channel.StatementSet;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.Credential;
 import io.balticrelay.protocol.identity.Identifiers;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.port.Authenticator;
-import io.balticrelay.protocol.reconciliation.Statement;
-import io.balticrelay.protocol.reconciliation.StatementSet;
 import io.balticrelay.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Collection;

@@ -1,8 +1,8 @@
 package io.balticrelay.node;
 
 import com.google.protobuf.ByteString;
+import io.balticrelay.protocol.channel.Statement;
 import io.balticrelay.protocol.identity.MemberId;
-import io.balticrelay.protocol.reconciliation.Statement;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;

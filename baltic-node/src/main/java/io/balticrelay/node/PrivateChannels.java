@@ -1,14 +1,14 @@
 package io.balticrelay.node;
 
 import io.balticrelay.protocol.channel.PrivacyPolicy;
+import io.balticrelay.protocol.channel.Statement;
+import io.balticrelay.protocol.channel.StatementSet;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.Dependency;
 import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.messaging.Messaging;
 import io.balticrelay.protocol.port.StoreException;
-import io.balticrelay.protocol.reconciliation.Statement;
-import io.balticrelay.protocol.reconciliation.StatementSet;
 import io.balticrelay.protocol.sync.Digest;
 import io.balticrelay.store.record.StoredMessage;
 import java.io.IOException;

@@ -1,9 +1,9 @@
 package io.balticrelay.node;
 
 import io.balticrelay.node.identity.Authority;
+import io.balticrelay.protocol.channel.Statement;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.messaging.Messaging;
-import io.balticrelay.protocol.reconciliation.Statement;
 import io.balticrelay.protocol.retention.RetentionPolicy;
 
 /** The text form of a retention policy, in which an operator passes it to any follower. */

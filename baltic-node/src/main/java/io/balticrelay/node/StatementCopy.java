@@ -2,11 +2,11 @@ package io.balticrelay.node;
 
 import com.google.protobuf.ByteString;
 import io.balticrelay.node.RosterFiles.Contents;
+import io.balticrelay.protocol.channel.Statement;
+import io.balticrelay.protocol.channel.StatementSet;
 import io.balticrelay.protocol.context.Timer;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.port.StoreException;
-import io.balticrelay.protocol.reconciliation.Statement;
-import io.balticrelay.protocol.reconciliation.StatementSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;

@@ -1,6 +1,6 @@
 package io.balticrelay.node;
 
-import io.balticrelay.protocol.reconciliation.Statement;
+import io.balticrelay.protocol.channel.Statement;
 import io.balticrelay.protocol.wire.TokenText;
 
 /** The text form of the authority's statements: URL-safe base64. */

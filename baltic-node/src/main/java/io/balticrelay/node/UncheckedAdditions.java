@@ -1,9 +1,9 @@
 package io.balticrelay.node;
 
+import io.balticrelay.protocol.channel.StatementSet;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.port.StateStore;
 import io.balticrelay.protocol.port.StoreException;
-import io.balticrelay.protocol.reconciliation.StatementSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;

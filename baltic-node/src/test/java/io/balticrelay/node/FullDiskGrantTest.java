@@ -4,6 +4,8 @@ import static io.balticrelay.node.TestDeployment.awaitResult;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.balticrelay.protocol.channel.NodeContext;
+import io.balticrelay.protocol.channel.Statement;
+import io.balticrelay.protocol.channel.StatementSet;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.port.MessageStore;
@@ -11,8 +13,6 @@ import io.balticrelay.protocol.port.Ports;
 import io.balticrelay.protocol.port.RangeCompressor;
 import io.balticrelay.protocol.port.StateStore;
 import io.balticrelay.protocol.port.StoreException;
-import io.balticrelay.protocol.reconciliation.Statement;
-import io.balticrelay.protocol.reconciliation.StatementSet;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.util.List;

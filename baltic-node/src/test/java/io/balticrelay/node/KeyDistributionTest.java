@@ -7,13 +7,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.balticrelay.node.identity.Authority;
+import io.balticrelay.protocol.channel.Statement;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.membership.Membership;
 import io.balticrelay.protocol.message.Dependency;
 import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.protocol.message.Post;
-import io.balticrelay.protocol.reconciliation.Statement;
 import io.balticrelay.protocol.sync.LastWriterWinsMap;
 import io.balticrelay.protocol.wire.WireWriter;
 import io.balticrelay.store.record.StoredMessage;

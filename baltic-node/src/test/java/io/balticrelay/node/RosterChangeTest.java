@@ -7,10 +7,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.balticrelay.node.identity.Authority;
+import io.balticrelay.protocol.channel.Statement;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.identity.Revocation;
 import io.balticrelay.protocol.message.Post;
-import io.balticrelay.protocol.reconciliation.Statement;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

@@ -8,6 +8,7 @@ import io.balticrelay.protocol.port.Ticket;
 import io.balticrelay.protocol.port.Transport;
 import io.balticrelay.protocol.port.UplinkStatus;
 import io.balticrelay.protocol.wire.Frame;
+import io.balticrelay.transport.packet.ConnectionIds;
 import io.balticrelay.transport.packet.EchoPacket;
 import io.balticrelay.transport.packet.HandshakePacket;
 import io.balticrelay.transport.packet.Packet;

@@ -2,6 +2,7 @@ package io.balticrelay.transport;
 
 import io.balticrelay.protocol.port.Candidate;
 import io.balticrelay.protocol.port.EarlyHandshake;
+import io.balticrelay.transport.packet.ConnectionIds;
 import java.security.GeneralSecurityException;
 import org.jspecify.annotations.Nullable;
 

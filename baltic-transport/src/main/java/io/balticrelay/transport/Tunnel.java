@@ -1,5 +1,6 @@
 package io.balticrelay.transport;
 
+import io.balticrelay.transport.packet.ConnectionIds;
 import io.balticrelay.transport.packet.Packet;
 import io.balticrelay.transport.packet.TunnelPacket;
 import java.net.InetSocketAddress;

@@ -8,6 +8,7 @@ import io.balticrelay.protocol.wire.Frame;
 import io.balticrelay.protocol.wire.Lane;
 import io.balticrelay.protocol.wire.MalformedDataException;
 import io.balticrelay.transport.packet.Acknowledgement;
+import io.balticrelay.transport.packet.ConnectionIds;
 import io.balticrelay.transport.packet.DataPacket;
 import io.balticrelay.transport.packet.FrameChunk;
 import io.balticrelay.transport.packet.Packet;

@@ -7,6 +7,7 @@ import io.balticrelay.protocol.port.Candidate;
 import io.balticrelay.protocol.port.Connection;
 import io.balticrelay.protocol.wire.Frame;
 import io.balticrelay.protocol.wire.Lane;
+import io.balticrelay.transport.packet.ConnectionIds;
 import io.balticrelay.transport.packet.PunchPacket;
 import java.util.ArrayList;
 import java.util.Arrays;

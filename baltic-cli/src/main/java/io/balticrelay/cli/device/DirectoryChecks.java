@@ -1,6 +1,6 @@
 package io.balticrelay.cli.device;
 
-import io.balticrelay.cli.ExitCodes;
+import io.balticrelay.cli.console.ExitCodes;
 import io.balticrelay.node.ChannelNames;
 import io.balticrelay.node.NodeConfiguration;
 import io.balticrelay.node.identity.DeviceIdentity;

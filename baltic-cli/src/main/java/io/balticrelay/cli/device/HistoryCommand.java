@@ -1,7 +1,7 @@
 package io.balticrelay.cli.device;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.balticrelay.cli.ExitCodes;
+import io.balticrelay.cli.console.ExitCodes;
 import io.balticrelay.node.HistoryQuery;
 import java.io.IOException;
 import java.util.concurrent.Callable;

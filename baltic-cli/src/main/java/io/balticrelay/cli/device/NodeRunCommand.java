@@ -1,6 +1,6 @@
 package io.balticrelay.cli.device;
 
-import io.balticrelay.cli.ExitCodes;
+import io.balticrelay.cli.console.ExitCodes;
 import io.balticrelay.cli.http.ApiServer;
 import io.balticrelay.node.Addresses;
 import io.balticrelay.node.BalticNode;

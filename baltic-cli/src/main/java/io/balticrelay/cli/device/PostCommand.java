@@ -2,7 +2,7 @@ package io.balticrelay.cli.device;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.balticrelay.cli.ExitCodes;
+import io.balticrelay.cli.console.ExitCodes;
 import io.balticrelay.node.BalticNode;
 import io.balticrelay.node.ChannelNames;
 import java.io.IOException;

@@ -1,8 +1,8 @@
 package io.balticrelay.cli.device;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.balticrelay.cli.ExitCodes;
-import io.balticrelay.cli.StandardOutput;
+import io.balticrelay.cli.console.ExitCodes;
+import io.balticrelay.cli.console.StandardOutput;
 import java.io.BufferedOutputStream;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;

@@ -1,6 +1,6 @@
 package io.balticrelay.cli.testbed;
 
-import io.balticrelay.cli.ExitCodes;
+import io.balticrelay.cli.console.ExitCodes;
 import io.balticrelay.cli.http.Json;
 import io.balticrelay.testbed.bench.AgedStoreBenchmark;
 import io.balticrelay.testbed.bench.ApiBenchmark;

@@ -1,6 +1,6 @@
 package io.balticrelay.cli.testbed;
 
-import io.balticrelay.cli.ExitCodes;
+import io.balticrelay.cli.console.ExitCodes;
 import io.balticrelay.testbed.check.RunResult;
 import io.balticrelay.testbed.experiment.BroadcastExperiment;
 import io.balticrelay.testbed.experiment.FailureExperiment;

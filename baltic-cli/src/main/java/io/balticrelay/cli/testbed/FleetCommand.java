@@ -1,6 +1,6 @@
 package io.balticrelay.cli.testbed;
 
-import io.balticrelay.cli.ExitCodes;
+import io.balticrelay.cli.console.ExitCodes;
 import io.balticrelay.testbed.firewall.Firewall;
 import io.balticrelay.testbed.fleet.FleetOptions;
 import io.balticrelay.testbed.fleet.FleetReport;

@@ -1,6 +1,6 @@
 package io.balticrelay.cli.testbed;
 
-import io.balticrelay.cli.ExitCodes;
+import io.balticrelay.cli.console.ExitCodes;
 import io.balticrelay.testbed.report.ScalePlot;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -1,6 +1,6 @@
 package io.balticrelay.cli.testbed;
 
-import io.balticrelay.cli.ExitCodes;
+import io.balticrelay.cli.console.ExitCodes;
 import io.balticrelay.testbed.simulator.faults.FaultSet;
 import io.balticrelay.testbed.simulator.faults.RandomFaultRun;
 import io.balticrelay.testbed.workload.Event;

@@ -3,7 +3,6 @@ package io.balticrelay.protocol.channel;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.Post;
-import io.balticrelay.protocol.reconciliation.StatementSet;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Set;

@@ -1,5 +1,6 @@
 package io.balticrelay.protocol.membership;
 
+import io.balticrelay.protocol.channel.ReconciledSet;
 import io.balticrelay.protocol.context.StoredValue;
 import io.balticrelay.protocol.identity.Identifiers;
 import io.balticrelay.protocol.identity.MemberId;
@@ -10,7 +11,6 @@ import io.balticrelay.protocol.port.Authenticator;
 import io.balticrelay.protocol.port.Ports;
 import io.balticrelay.protocol.port.RevocationStore;
 import io.balticrelay.protocol.port.StoreException;
-import io.balticrelay.protocol.reconciliation.ReconciledSet;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;

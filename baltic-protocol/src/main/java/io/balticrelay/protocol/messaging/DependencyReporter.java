@@ -2,6 +2,7 @@ package io.balticrelay.protocol.messaging;
 
 import io.balticrelay.protocol.channel.Channel;
 import io.balticrelay.protocol.channel.NodeContext;
+import io.balticrelay.protocol.channel.Statement;
 import io.balticrelay.protocol.context.StoredValue;
 import io.balticrelay.protocol.context.Timer;
 import io.balticrelay.protocol.identity.ChannelId;
@@ -13,7 +14,6 @@ import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.protocol.message.MessageRange;
 import io.balticrelay.protocol.port.RangeQuery;
 import io.balticrelay.protocol.port.RangeResult;
-import io.balticrelay.protocol.reconciliation.Statement;
 import io.balticrelay.protocol.replication.SavedLengths;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

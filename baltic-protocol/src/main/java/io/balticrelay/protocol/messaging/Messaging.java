@@ -2,6 +2,8 @@ package io.balticrelay.protocol.messaging;
 
 import io.balticrelay.protocol.channel.FetchPriority;
 import io.balticrelay.protocol.channel.PrivacyPolicy;
+import io.balticrelay.protocol.channel.Statement;
+import io.balticrelay.protocol.channel.StatementSet;
 import io.balticrelay.protocol.channel.SyncState;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
@@ -9,8 +11,6 @@ import io.balticrelay.protocol.message.Dependency;
 import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.message.VerifiedRange;
 import io.balticrelay.protocol.port.MessageStore;
-import io.balticrelay.protocol.reconciliation.Statement;
-import io.balticrelay.protocol.reconciliation.StatementSet;
 import io.balticrelay.protocol.replication.UnsavedPost;
 import io.balticrelay.protocol.sync.Digest;
 import java.util.List;

@@ -3,6 +3,9 @@ package io.balticrelay.protocol.reconciliation;
 import io.balticrelay.protocol.channel.Channel;
 import io.balticrelay.protocol.channel.ChannelPeer;
 import io.balticrelay.protocol.channel.NodeContext;
+import io.balticrelay.protocol.channel.ReconciledSet;
+import io.balticrelay.protocol.channel.Statement;
+import io.balticrelay.protocol.channel.StatementSet;
 import io.balticrelay.protocol.channel.StatusFrame;
 import io.balticrelay.protocol.context.Timer;
 import io.balticrelay.protocol.identity.ChannelId;
@@ -86,7 +89,7 @@ public final class AntiEntropy implements ListingQueue.Host {
     sendTimer = context.createTimer(() -> peers.values().forEach(PeerState::sendSteps));
     statementTimer = context.createTimer(this::publishStatements);
     checkQueue = new RosterCheckQueue(channel, () -> {});
-    statements.setCheckQueue(checkQueue);
+    statements.setCheckQueue(checkQueue::addTask);
     statements.addListener(statement -> statementTimer.scheduleWithin(0));
     Arrays.fill(recentVectorHashes, channel.getLog().getVectorHash());
   }

@@ -1,6 +1,7 @@
 package io.balticrelay.protocol.reconciliation;
 
-import io.balticrelay.protocol.reconciliation.ReconciledSet.ExpectedItem;
+import io.balticrelay.protocol.channel.ReconciledSet;
+import io.balticrelay.protocol.channel.ReconciledSet.ExpectedItem;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * One step of a {@link SetReconciler}'s comparison: the fields of a frame.
  *
  * @param isRepeat whether an earlier comparison has begun on the link
- * @param weight the sender's {@link ReconciledSet#getWeight} in an opening step, and otherwise null
+ * @param weight the sender's {@code ReconciledSet.getWeight} in an opening step, and otherwise null
  * @param endsTurn whether the sender has answered all of the receiver's previous turn
  */
 public record SetStep<T>(

@@ -1,6 +1,7 @@
 package io.balticrelay.protocol.reconciliation;
 
 import io.balticrelay.protocol.channel.ChannelFrame;
+import io.balticrelay.protocol.channel.Statement;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.message.FeedPosition;
 import io.balticrelay.protocol.wire.FrameTypes;

@@ -1,5 +1,6 @@
 package io.balticrelay.protocol.reconciliation;
 
+import io.balticrelay.protocol.channel.ReconciledSet;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.FeedPosition;
 import io.balticrelay.protocol.message.SetSummary;

@@ -2,8 +2,8 @@ package io.balticrelay.protocol.replication;
 
 import io.balticrelay.protocol.channel.Link;
 import io.balticrelay.protocol.channel.NodeContext;
+import io.balticrelay.protocol.channel.StatementSet;
 import io.balticrelay.protocol.identity.ChannelId;
-import io.balticrelay.protocol.reconciliation.StatementSet;
 import io.balticrelay.protocol.retention.LogAgeCheck;
 import io.balticrelay.protocol.retention.RetentionPolicy;
 import java.util.HashMap;

@@ -2,11 +2,11 @@ package io.balticrelay.protocol.replication;
 
 import io.balticrelay.protocol.channel.Channel;
 import io.balticrelay.protocol.channel.NodeContext;
+import io.balticrelay.protocol.channel.StatementSet;
 import io.balticrelay.protocol.channel.StatusFrame;
 import io.balticrelay.protocol.context.Timer;
 import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.reconciliation.RosterCheck;
-import io.balticrelay.protocol.reconciliation.StatementSet;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Deque;

@@ -1,11 +1,11 @@
 package io.balticrelay.protocol.replication;
 
 import io.balticrelay.protocol.channel.NodeContext;
+import io.balticrelay.protocol.channel.Statement;
+import io.balticrelay.protocol.channel.StatementSet;
 import io.balticrelay.protocol.context.Timer;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.message.HeaderExtension;
-import io.balticrelay.protocol.reconciliation.Statement;
-import io.balticrelay.protocol.reconciliation.StatementSet;
 import io.balticrelay.protocol.wire.schema.ReplicationSchema;
 import java.util.HashSet;
 import java.util.LinkedHashMap;

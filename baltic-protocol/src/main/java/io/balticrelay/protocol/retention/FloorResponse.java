@@ -1,12 +1,12 @@
 package io.balticrelay.protocol.retention;
 
 import io.balticrelay.protocol.channel.ChannelFrame;
+import io.balticrelay.protocol.channel.Statement;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.Credential;
 import io.balticrelay.protocol.message.FeedFloor;
 import io.balticrelay.protocol.message.Hash;
 import io.balticrelay.protocol.message.MessageHeader;
-import io.balticrelay.protocol.reconciliation.Statement;
 import io.balticrelay.protocol.wire.FrameTypes;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;

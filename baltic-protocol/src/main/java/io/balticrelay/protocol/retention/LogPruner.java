@@ -2,11 +2,11 @@ package io.balticrelay.protocol.retention;
 
 import io.balticrelay.protocol.channel.Link;
 import io.balticrelay.protocol.channel.NodeContext;
+import io.balticrelay.protocol.channel.Statement;
+import io.balticrelay.protocol.channel.StatementSet;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.port.ChannelLog;
 import io.balticrelay.protocol.port.MessageStore;
-import io.balticrelay.protocol.reconciliation.Statement;
-import io.balticrelay.protocol.reconciliation.StatementSet;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

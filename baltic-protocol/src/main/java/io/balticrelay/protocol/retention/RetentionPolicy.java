@@ -1,10 +1,10 @@
 package io.balticrelay.protocol.retention;
 
 import com.google.protobuf.ByteString;
+import io.balticrelay.protocol.channel.Statement;
+import io.balticrelay.protocol.channel.StatementSet;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.message.MessageHeader;
-import io.balticrelay.protocol.reconciliation.Statement;
-import io.balticrelay.protocol.reconciliation.StatementSet;
 import io.balticrelay.protocol.wire.schema.RetentionSchema;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;

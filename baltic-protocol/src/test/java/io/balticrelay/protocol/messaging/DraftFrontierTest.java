@@ -3,6 +3,7 @@ package io.balticrelay.protocol.messaging;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.balticrelay.protocol.channel.ChannelFrame;
+import io.balticrelay.protocol.channel.Statement;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.DeviceClass;
 import io.balticrelay.protocol.message.Dependency;
@@ -10,7 +11,6 @@ import io.balticrelay.protocol.message.HeaderExtension;
 import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.port.StoreException;
-import io.balticrelay.protocol.reconciliation.Statement;
 import io.balticrelay.protocol.replication.SavedLengths;
 import io.balticrelay.protocol.wire.WireWriter;
 import java.util.ArrayList;

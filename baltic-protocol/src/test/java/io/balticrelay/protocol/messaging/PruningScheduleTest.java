@@ -3,7 +3,7 @@ package io.balticrelay.protocol.messaging;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.balticrelay.protocol.FakeSignatures;
-import io.balticrelay.protocol.reconciliation.Statement;
+import io.balticrelay.protocol.channel.Statement;
 import io.balticrelay.protocol.retention.RetentionPolicy;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;

@@ -3,9 +3,9 @@ package io.balticrelay.protocol.messaging;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.balticrelay.protocol.channel.Statement;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.DeviceClass;
-import io.balticrelay.protocol.reconciliation.Statement;
 import io.balticrelay.protocol.retention.RetentionPolicy;
 import java.util.ArrayList;
 import java.util.List;

@@ -3,10 +3,10 @@ package io.balticrelay.protocol.messaging;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.balticrelay.protocol.channel.Statement;
+import io.balticrelay.protocol.channel.StatementSet;
 import io.balticrelay.protocol.identity.DeviceClass;
 import io.balticrelay.protocol.reconciliation.SetStepFrame;
-import io.balticrelay.protocol.reconciliation.Statement;
-import io.balticrelay.protocol.reconciliation.StatementSet;
 import io.balticrelay.protocol.replication.ReplicateRequest;
 import java.util.List;
 import org.junit.jupiter.api.Test;

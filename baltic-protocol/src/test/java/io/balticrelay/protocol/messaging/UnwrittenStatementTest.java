@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.balticrelay.protocol.channel.Statement;
+import io.balticrelay.protocol.channel.StatementSet;
 import io.balticrelay.protocol.port.StoreException;
-import io.balticrelay.protocol.reconciliation.Statement;
-import io.balticrelay.protocol.reconciliation.StatementSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -2,6 +2,7 @@ package io.balticrelay.protocol.reconciliation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.balticrelay.protocol.channel.ReconciledSet;
 import io.balticrelay.protocol.identity.Identifiers;
 import io.balticrelay.protocol.message.PrefixIndex;
 import io.balticrelay.protocol.wire.WireReader;

@@ -1,6 +1,6 @@
 package io.balticrelay.testbed.firewall;
 
-import io.balticrelay.transport.ConnectionIds;
+import io.balticrelay.transport.packet.ConnectionIds;
 import io.netty.buffer.ByteBuf;
 import java.util.LinkedHashMap;
 import java.util.Map;

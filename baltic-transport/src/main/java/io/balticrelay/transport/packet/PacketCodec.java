@@ -1,6 +1,5 @@
 package io.balticrelay.transport.packet;
 
-import io.balticrelay.transport.ConnectionIds;
 import io.netty.buffer.ByteBuf;
 import org.jspecify.annotations.Nullable;
 

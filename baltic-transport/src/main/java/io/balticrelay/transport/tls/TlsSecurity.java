@@ -2,9 +2,9 @@ package io.balticrelay.transport.tls;
 
 import io.balticrelay.protocol.identity.Credential;
 import io.balticrelay.protocol.identity.MemberId;
-import io.balticrelay.transport.ConnectionIds;
 import io.balticrelay.transport.DeviceKeys;
 import io.balticrelay.transport.Security;
+import io.balticrelay.transport.packet.ConnectionIds;
 import io.balticrelay.transport.packet.HandshakePacket;
 import java.io.ByteArrayInputStream;
 import java.net.InetSocketAddress;

@@ -2,8 +2,8 @@ package io.balticrelay.testbed.simulator.network;
 
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.wire.WireWriter;
-import io.balticrelay.transport.ConnectionIds;
 import io.balticrelay.transport.Security;
+import io.balticrelay.transport.packet.ConnectionIds;
 import io.balticrelay.transport.packet.DataPacket;
 import io.balticrelay.transport.packet.Packet;
 import java.net.InetSocketAddress;

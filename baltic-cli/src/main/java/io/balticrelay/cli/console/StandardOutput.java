@@ -1,4 +1,4 @@
-package io.balticrelay.cli;
+package io.balticrelay.cli.console;
 
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
@@ -19,7 +19,7 @@ public final class StandardOutput {
   }
 
   /** Throws if the command with these {@code arguments} has lost output that is still needed. */
-  static void checkWrites(String[] arguments) throws IOException {
+  public static void checkWrites(String[] arguments) throws IOException {
     if (System.out.checkError() && !(isReadOnlyCommand(arguments) && isPipeClosed())) {
       throw new IOException(
           "cannot write to standard output; any change that the command has made remains");

@@ -1,4 +1,4 @@
-package io.balticrelay.protocol.reconciliation;
+package io.balticrelay.protocol.channel;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;

@@ -1,9 +1,6 @@
-package io.balticrelay.protocol.reconciliation;
+package io.balticrelay.protocol.channel;
 
 import com.google.protobuf.ByteString;
-import io.balticrelay.protocol.channel.NodeContext;
-import io.balticrelay.protocol.channel.PendingStateWrites;
-import io.balticrelay.protocol.channel.SharedQuota;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.Identifiers;
 import io.balticrelay.protocol.identity.MemberId;
@@ -68,7 +65,7 @@ public final class StatementSet implements ReconciledSet<Statement> {
   private final List<Consumer<Statement>> listeners = new ArrayList<>();
 
   /** Null unless the channel is open, since only then the set is compared with peers. */
-  private @Nullable RosterCheckQueue checkQueue;
+  private @Nullable Consumer<Runnable> checkQueue;
 
   /** The outcome of {@link #addStatement}. */
   public enum AddResult {
@@ -137,20 +134,20 @@ public final class StatementSet implements ReconciledSet<Statement> {
   }
 
   /**
-   * Runs {@code task} once, after a {@link RosterCheck} that begins no earlier than this call. It
+   * Runs {@code task} once, after a {@code RosterCheck} that begins no earlier than this call. It
    * never runs if the channel is or gets closed.
    */
   public void runAfterRosterCheck(Runnable task) {
     if (checkQueue != null) {
-      checkQueue.addTask(task);
+      checkQueue.accept(task);
     }
   }
 
-  boolean hasPrivateStatements() {
+  public boolean hasPrivateStatements() {
     return usages.keySet().stream().anyMatch(key -> key.category != Category.GENERAL);
   }
 
-  void setCheckQueue(RosterCheckQueue checkQueue) {
+  public void setCheckQueue(Consumer<Runnable> checkQueue) {
     this.checkQueue = checkQueue;
   }
 

@@ -1,4 +1,4 @@
-package io.balticrelay.transport;
+package io.balticrelay.transport.packet;
 
 import io.netty.buffer.ByteBuf;
 
@@ -28,7 +28,7 @@ public final class ConnectionIds {
     return (nonce & RANDOM_MASK) | LINK_BIT;
   }
 
-  static long createSignalingId(long randomBits) {
+  public static long createSignalingId(long randomBits) {
     return (randomBits & RANDOM_MASK) | 1;
   }
 

@@ -1,4 +1,4 @@
-package io.balticrelay.cli;
+package io.balticrelay.cli.console;
 
 import io.balticrelay.node.BalticException;
 import io.balticrelay.protocol.port.StoreException;

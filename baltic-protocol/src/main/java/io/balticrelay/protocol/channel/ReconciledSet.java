@@ -1,4 +1,4 @@
-package io.balticrelay.protocol.reconciliation;
+package io.balticrelay.protocol.channel;
 
 import io.balticrelay.protocol.message.SetSummary;
 import java.util.HashSet;
@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.function.Predicate;
 
 /**
- * A set that {@link SetReconciler} can compare. Its items have uniformly distributed 64-bit keys.
+ * A set that {@code SetReconciler} can compare. Its items have uniformly distributed 64-bit keys.
  * Each range is inclusive, and consists of all keys with one prefix.
  */
 public interface ReconciledSet<T> {
