@@ -17,11 +17,11 @@ run_case() {
       ! grep -qv 'UNEXPECTED PASS' "$results.txt"
       ;;
     slow-uplink | burst)
-      scripts/generate_overload_workload.py "$1" 1 >"$workload" &&
+      scripts/benchmarks/generate_overload_workload.py "$1" 1 >"$workload" &&
         taskset -c 0-7 ./baltic fleet run "$workload" --nodes-per-process 16 --out "$results"
       ;;
     mass-return)
-      scripts/generate_overload_workload.py mass-return 4 >"$workload" && ./baltic simulate "$workload" --out "$results"
+      scripts/benchmarks/generate_overload_workload.py mass-return 4 >"$workload" && ./baltic simulate "$workload" --out "$results"
       ;;
     hubs | field)
       ./baltic workload generate "$1" --devices 20000 --seed 63 -o "$workload" && ./baltic simulate "$workload" --out "$results"

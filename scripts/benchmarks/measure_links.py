@@ -14,17 +14,17 @@ import os
 import socket
 import subprocess
 import sys
-import tempfile
 import threading
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
-from check_nat import LAUNCHER, UNSHARE
+sys.path.append(str(Path(__file__).resolve().parents[1] / "harness"))
+
+from cluster import Cluster, Node, wait_for_condition
 from link_shaper import LinkShape, open_tun_device, run_shaper
-from loopback_node import LoopbackNode, wait_until
-from nat_network import run_ip
+from nat_network import UNSHARE, run_ip
 
 SERVER_HOST = "198.51.100.1"
 PHONE_HOST = "203.0.113.2"
@@ -92,7 +92,7 @@ class TcpDownload:
         with enter_namespace(namespace):
             self._client = socket.socket()
         with socket.create_server((SERVER_HOST, 0)) as listener:
-            listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"cubic")
+            listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"cubic")  # type: ignore[attr-defined]
             self._client.connect(listener.getsockname())
             self._server = listener.accept()[0]
         for target in (self._send_bytes, self._receive_bytes):
@@ -112,32 +112,30 @@ class TcpDownload:
         self._client.shutdown(socket.SHUT_RDWR)
 
 
-def count_messages(node: LoopbackNode, channel: str) -> int:
-    return int(node.get_json("/v1/status")["channels"][channel]["messageCount"])
+def count_messages(node: Node, channel: str) -> int:
+    return int(node.get_status()["channels"][channel]["messageCount"])
 
 
-def start_sources(launcher: Path, directory: Path, source_count: int, channels: list[str]) -> list[LoopbackNode]:
-    sources = []
-    for index in range(source_count):
-        options = [f"--listen={SERVER_HOST}:{FIRST_PORT + index}", "--http=127.0.0.1:0", "--firewall=public"]
-        options += [f"--follow={channel}" for channel in channels]
-        sources.append(LoopbackNode(launcher, directory / f"source{index}", options))
-        sources[-1].start_process(launcher, *([f"--contact={SERVER_HOST}:{FIRST_PORT}"] if index else []))
+def start_sources(cluster: Cluster, source_count: int, channels: list[str]) -> list[Node]:
+    sources = cluster.enroll_nodes([channels] * source_count, contact_count=source_count)
+    for index, source in enumerate(sources):
+        source.udp_address = f"{SERVER_HOST}:{FIRST_PORT + index}"
+        source.start_process(contacts=sources[:1])
     return sources
 
 
-def post_backlog(sources: list[LoopbackNode], channel: str, message_count: int) -> None:
+def post_backlog(sources: list[Node], channel: str, message_count: int) -> None:
     for index in range(message_count):
         path = f"/v1/channels/{channel}/messages?wait=stored"
         sources[index % len(sources)].call_api("POST", path, os.urandom(PAYLOAD_BYTES))
-    wait_until(lambda: all(count_messages(node, channel) == message_count for node in sources), "the sources have the backlog")
+    wait_for_condition(lambda: all(count_messages(node, channel) == message_count for node in sources), "the sources have the backlog")
 
 
-def measure_link(launcher: Path, directory: Path, name: str, message_count: int) -> None:
+def measure_link(cluster: Cluster, name: str, message_count: int) -> None:
     """Times the whole catch-up of the channel name, because messages are not delivered in the order of their arrival."""
     shape, has_competitor = LINKS[name]
-    options = [f"--listen={PHONE_HOST}:{FIRST_PORT}", "--http=127.0.0.1:0", f"--contact={SERVER_HOST}:{FIRST_PORT}"]
-    phone = LoopbackNode(launcher, directory / name, [*options, f"--follow={name}"])
+    (phone,) = cluster.enroll_nodes([[name]])
+    phone.udp_address, phone.firewall = f"{PHONE_HOST}:{FIRST_PORT}", None
     with connect_phone(name, shape):
         download = TcpDownload(name)
         time.sleep(REFERENCE_S)
@@ -148,10 +146,10 @@ def measure_link(launcher: Path, directory: Path, name: str, message_count: int)
             download.close()
             time.sleep(1)
         with enter_namespace(name):
-            phone.start_process(launcher)
-            wait_until(lambda: phone.get_json("/v1/status")["links"], "the phone has a link")
+            phone.start_process(contacts=cluster.nodes[:1])
+            wait_for_condition(lambda: phone.get_status()["links"], "the phone has a link")
             start_time, first_bytes = time.monotonic(), download.received_bytes
-            wait_until(lambda: count_messages(phone, name) == message_count, "the phone has the backlog", CATCH_UP_TIMEOUT_S)
+            wait_for_condition(lambda: count_messages(phone, name) == message_count, "the phone has the backlog", CATCH_UP_TIMEOUT_S)
         duration_s = time.monotonic() - start_time
         rates.append(message_count * PAYLOAD_BYTES / duration_s)
         if has_competitor:
@@ -164,7 +162,7 @@ def measure_link(launcher: Path, directory: Path, name: str, message_count: int)
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("links", nargs="*", default=list(LINKS), help=f"any of: {', '.join(LINKS)}")
-    parser.add_argument("--launcher", type=Path, default=Path(LAUNCHER))
+    parser.add_argument("--launcher", type=Path, default=Path(__file__).resolve().parents[2] / "baltic")
     parser.add_argument("--sources", type=int, default=4)
     parser.add_argument("--seconds", type=float, default=20, help="the backlog, in seconds of the whole link")
     arguments = parser.parse_args()
@@ -176,12 +174,12 @@ def main() -> None:
     subprocess.run(["mount", "-n", "-t", "tmpfs", "tmpfs", "/run"], check=True)
     run_ip("link set lo up")
     run_ip(f"address add {SERVER_HOST} dev lo")
-    with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as directory:
-        sources = start_sources(arguments.launcher, Path(directory), arguments.sources, arguments.links)
+    with Cluster(arguments.launcher) as cluster:
+        sources = start_sources(cluster, arguments.sources, arguments.links)
         for name in arguments.links:
             message_count = int(LINKS[name][0].mbit_per_s * 125_000 * arguments.seconds / PAYLOAD_BYTES)
             post_backlog(sources, name, message_count)
-            measure_link(arguments.launcher, Path(directory), name, message_count)
+            measure_link(cluster, name, message_count)
 
 
 if __name__ == "__main__":

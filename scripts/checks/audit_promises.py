@@ -46,7 +46,7 @@ def parse_arguments() -> argparse.Namespace:
     cases_parser.add_argument("--case", action="append", choices=CASES, metavar="NAME", help="repeatable; default: all")
     for command_parser in (run_parser, cases_parser):
         command_parser.add_argument("--seed", type=int, default=1)
-        command_parser.add_argument("--launcher", type=Path, default=Path(__file__).resolve().parent.parent / "baltic")
+        command_parser.add_argument("--launcher", type=Path, default=Path(__file__).resolve().parents[2] / "baltic")
         command_parser.add_argument("--in-namespaces", action="store_true", help=argparse.SUPPRESS)
     commands.add_parser("check", help="check the record of an earlier run")
     commands.add_parser("mutate", help="alter a record in memory, and require each alteration to be detected")

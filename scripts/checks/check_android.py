@@ -16,17 +16,19 @@ import re
 import select
 import shutil
 import subprocess
-import tempfile
+import sys
 import time
 import zipfile
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, closing, contextmanager
 from pathlib import Path
 
-from loopback_node import find_free_address, require_condition
+sys.path.append(str(Path(__file__).resolve().parents[1] / "harness"))
 
-REPOSITORY = Path(__file__).resolve().parent.parent
+from cluster import LOOPBACK_HOST, Cluster, require_condition
+
+REPOSITORY = Path(__file__).resolve().parents[2]
 CLI_JAR = REPOSITORY / "baltic-cli/target/baltic/lib/baltic.jar"
 JAVA = ["java", "-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC"]
 R8_ARTIFACT = "com.android.tools:r8:9.6.3:jar"
@@ -136,7 +138,7 @@ def get_library_jars() -> list[str]:
 def build_framework(r8_jar: Path, output_directory: Path) -> None:
     """Writes framework.jar, the dex of android/framework: the classes that Conscrypt needs and a bare runtime lacks."""
     class_directory = output_directory / "framework"
-    sources = (REPOSITORY / "scripts/android/framework").glob("*.java")
+    sources = (REPOSITORY / "scripts/checks/android/framework").glob("*.java")
     subprocess.run(["javac", "--release", "8", "-d", class_directory, *sources], check=True)
     d8_command = ["java", "-cp", r8_jar, "com.android.tools.r8.D8", "--min-api", str(MIN_API_LEVEL)]
     subprocess.run([*d8_command, "--output", output_directory / "framework.jar", *class_directory.rglob("*.class")], check=True)
@@ -149,7 +151,7 @@ def build_application(runtime_directory: Path | None, output_directory: Path) ->
     r8_jar = fetch_artifact(R8_ARTIFACT, output_directory)
     jars = [jar for jar in get_library_jars() if not Path(jar).name.startswith("conscrypt")]
     jars.append(str(fetch_artifact(CONSCRYPT_LINUX_ARTIFACT, output_directory)))
-    source = REPOSITORY / "scripts/android/ScriptedNode.java"
+    source = REPOSITORY / "scripts/checks/android/ScriptedNode.java"
     subprocess.run(["javac", "--release", "17", "-cp", os.pathsep.join(jars), "-d", output_directory, source], check=True)
     rules = output_directory / "application.pro"
     # An application is compiled against Android's framework, which core-classes.jar lacks.
@@ -237,13 +239,14 @@ def check_private_channel(phone: NodeProcess, member: NodeProcess) -> None:
 
 def run_checks(runtime_directory: Path | None, output_directory: Path, repeat_count: int) -> None:
     jvm_command = [*JAVA, "-Xmx256m", "-cp", os.pathsep.join([str(output_directory), *get_library_jars()])]
-    with tempfile.TemporaryDirectory() as work_directory, ExitStack() as processes:
+    with closing(Cluster()) as cluster, ExitStack() as processes:
+        work_directory = cluster.directory
         jar_names = ["shrunk.jar", "framework.jar"] if runtime_directory else ["shrunk.jar"]
         shrunk_command = [str(runtime_directory / "dalvikvm.sh")] if runtime_directory else [*JAVA, "-Xmx256m"]
         shrunk_command += ["-cp", os.pathsep.join(str(output_directory / name) for name in jar_names)]
         shrunk_command += [f"-Djava.io.tmpdir={work_directory}", f"-Djava.library.path={output_directory / 'jni'}"]
         run_cli("deployment", "create", Path(work_directory, "authority"))
-        contact = find_free_address()
+        contact = f"{LOOPBACK_HOST}:{cluster.reserve_ports()[0]}"
 
         def create_node(name: str, command: list[str], is_phone: bool, address: str = "127.0.0.1:0") -> NodeProcess:
             command = [*command, "-Dslf4j.internal.verbosity=ERROR"]

@@ -22,7 +22,7 @@ import java.util.Random;
  * <pre>
  * java -cp baltic-cli/target/baltic/lib/baltic.jar \
  *     -Djava.library.path=baltic-cli/target/baltic/lib/native \
- *     scripts/MeasurePrivateChannel.java NEW_DIRECTORY TEXT_FILE
+ *     scripts/benchmarks/MeasurePrivateChannel.java NEW_DIRECTORY TEXT_FILE
  * </pre>
  */
 public final class MeasurePrivateChannel {

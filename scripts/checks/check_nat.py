@@ -19,10 +19,11 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
-from nat_network import Host, NatType, Network, read_flows, run_in_namespace
+sys.path.append(str(Path(__file__).resolve().parents[1] / "harness"))
 
-LAUNCHER = str(Path(__file__).resolve().parent.parent / "baltic")
-UNSHARE = ["unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]
+from nat_network import UNSHARE, Host, NatType, Network, read_flows, run_in_namespace
+
+LAUNCHER = str(Path(__file__).resolve().parents[2] / "baltic")
 UDP_PORT = 7400
 TIMEOUT_S = 60.0
 PUNCH_TIMEOUT_S = 600.0  # An idle link is punched after 300 s, and a failure is retried.
@@ -109,7 +110,7 @@ def check_nat_type(node: Node) -> None:
     expected = node.host.nat_type
     wait_until(
         f"{node.host.name} discovers that it is {expected}",
-        lambda: node.get_status()["natType"] == expected,
+        lambda: str(node.get_status()["natType"]) == expected,
     )
 
 

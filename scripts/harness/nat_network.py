@@ -10,6 +10,7 @@ import subprocess
 from dataclasses import dataclass
 from typing import Literal
 
+UNSHARE = ["unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]
 NatType = Literal["public", "cone", "symmetric"]
 
 # A documentation range (RFC 5737) plays the Internet. All private networks use the same addresses.

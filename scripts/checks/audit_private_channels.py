@@ -281,7 +281,7 @@ class PrivateChannelAudit:
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--launcher", type=Path, default=Path(__file__).resolve().parent.parent / "baltic")
+    parser.add_argument("--launcher", type=Path, default=Path(__file__).resolve().parents[2] / "baltic")
     parser.add_argument("--in-namespaces", action="store_true", help=argparse.SUPPRESS)
     parser.add_argument("output_directory", type=Path)
     arguments = parser.parse_args()

@@ -20,8 +20,8 @@ TIMEOUT_S = 60
 def enroll_device(launcher: str, directory: Path) -> Path:
     authority, data = directory / "authority", directory / "device"
     for arguments in (
-        ["deployment", "create", authority],
-        ["device", "enroll", "--deployment", authority, "--data", data, "--class", "phone"],
+        ["deployment", "create", str(authority)],
+        ["device", "enroll", "--deployment", str(authority), "--data", str(data), "--class", "phone"],
     ):
         subprocess.run([launcher, *arguments], check=True, stdout=subprocess.DEVNULL)
     return data

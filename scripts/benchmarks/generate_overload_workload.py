@@ -91,5 +91,5 @@ if __name__ == "__main__":
     name, seed = sys.argv[1], int(sys.argv[2]) if len(sys.argv) > 2 else 1
     result = BUILDERS[name](seed)
     header = {"type": "workload", "version": 1, "name": name, "seed": seed, "duration_s": result.duration_s}
-    for record in (header, *result.devices, *result.history, *sorted(result.events, key=lambda event: event["t"])):
+    for record in (header, *result.devices, *result.history, *sorted(result.events, key=lambda event: float(event["t"]))):
         print(json.dumps(record))

@@ -52,7 +52,7 @@ def create_events() -> list[dict[str, Any]]:
         fields = {"t": power_loss_s + DISK_LOSS_DELAY_S, "device": f"d{author}"}
         events.append({"type": "offline", "mode": "kill", **fields})
         events.append({"type": "online", "disk": "empty", **fields})
-    return sorted(events, key=lambda event: event["t"])
+    return sorted(events, key=lambda event: float(event["t"]))
 
 
 def main() -> None:

@@ -43,7 +43,7 @@ import java.util.concurrent.LinkedBlockingQueue;
  * <pre>
  * java -cp baltic-cli/target/baltic/lib/baltic.jar \
  *     -Djava.library.path=baltic-cli/target/baltic/lib/native \
- *     scripts/MeasureReads.java LAUNCHER DATA_DIR MESSAGE_COUNT RANGE_SIZE
+ *     scripts/benchmarks/MeasureReads.java LAUNCHER DATA_DIR MESSAGE_COUNT RANGE_SIZE
  * </pre>
  */
 public final class MeasureReads {

@@ -1,0 +1,1 @@
+"""A black-box audit of the promises. See scripts/checks/audit_promises.py."""
