@@ -1,5 +1,9 @@
 # R8 applies these rules to every application that embeds the library.
 
+# ServiceLoader finds the implementation of the API by name.
+-keep interface io.balticrelay.node.NodeBuilder$Factory
+-keep class * implements io.balticrelay.node.NodeBuilder$Factory { public <init>(); }
+
 # Netty finds fields by name, and reads the annotations and type parameters of handlers.
 -keepattributes Signature,InnerClasses,EnclosingMethod,RuntimeVisibleAnnotations
 -keep class io.netty.** { *; }

@@ -8,7 +8,7 @@ import java.util.regex.Pattern;
 public final class Addresses {
   private static final int MAX_PORT = 65_535;
 
-  /** Not Netty's check: this runs while {@link Preloader} initializes Netty on another thread. */
+  /** Not Netty's check: this runs while {@code Preloader} initializes Netty on another thread. */
   private static final Pattern HOST =
       Pattern.compile("[\\w.-]+|\\[?[\\p{XDigit}:.]+(%[\\w.-]+)?]?");
 

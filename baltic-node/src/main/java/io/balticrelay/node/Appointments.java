@@ -2,6 +2,8 @@ package io.balticrelay.node;
 
 import com.google.protobuf.ByteString;
 import io.balticrelay.node.identity.Authority;
+import io.balticrelay.node.internal.codec.StatementText;
+import io.balticrelay.node.internal.roster.ChannelRoster;
 import io.balticrelay.protocol.channel.Statement;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
@@ -45,7 +47,7 @@ public final class Appointments {
     String kind = ChannelRoster.APPOINTMENT_KIND;
     ChannelId id = ChannelNames.toChannelId(channel);
     long version = authority.reserveVersion(id, Math.max(roster.version() + 1, minVersion));
-    ByteString body = ChannelRoster.encodeRoster(roster);
+    ByteString body = ChannelRoster.encodeRoster(roster.members(), roster.version());
     byte[] subject = Statement.encodeSubject(id, kind, administrator.value(), version, body);
     ByteString signature =
         ByteString.copyFrom(authority.signStatement(Statement.SIGNATURE_KIND, subject));

@@ -9,11 +9,11 @@ public final class BalticException extends RuntimeException {
   private final Reason reason;
   private final transient @Nullable Cursor resumeCursor;
 
-  BalticException(Reason reason, String message) {
+  public BalticException(Reason reason, String message) {
     this(reason, message, null);
   }
 
-  BalticException(Reason reason, String message, @Nullable Cursor resumeCursor) {
+  public BalticException(Reason reason, String message, @Nullable Cursor resumeCursor) {
     super(message);
     this.reason = reason;
     this.resumeCursor = resumeCursor;

@@ -1,5 +1,6 @@
 package io.balticrelay.node;
 
+import io.balticrelay.node.internal.roster.ChannelRoster;
 import io.balticrelay.protocol.identity.MemberId;
 import java.util.List;
 import java.util.Map;
@@ -24,7 +25,7 @@ public record ChannelMembers(
     List<MemberId> unconfirmedMembers,
     Map<MemberId, String> names) {
   /** The limit on the members of a private channel. A rotation encrypts the key for each. */
-  public static final int MAX_MEMBER_COUNT = 128;
+  public static final int MAX_MEMBER_COUNT = ChannelRoster.MAX_MEMBER_COUNT;
 
   /** Creates a roster without unconfirmed members and names. */
   public ChannelMembers(

@@ -1,5 +1,6 @@
 package io.balticrelay.node;
 
+import io.balticrelay.node.internal.roster.PrivateChannelNames;
 import io.balticrelay.protocol.identity.ChannelId;
 import java.nio.charset.StandardCharsets;
 import java.text.Normalizer;

@@ -11,9 +11,9 @@ public final class ChannelOptions {
 
   private static final long MAX_SINCE_LEAD_MILLIS = 86_400_000;
 
-  final boolean isExactName;
-  final @Nullable FetchPriority priority;
-  final @Nullable Long sinceMillis;
+  private final boolean isExactName;
+  private final @Nullable FetchPriority priority;
+  private final @Nullable Long sinceMillis;
 
   private ChannelOptions(
       boolean isExactName, @Nullable FetchPriority priority, @Nullable Long sinceMillis) {
@@ -51,7 +51,7 @@ public final class ChannelOptions {
   }
 
   /** Throws {@link IllegalArgumentException} if {@code since} would exclude future messages. */
-  void checkSince(long wallTimeMillis) {
+  public void checkSince(long wallTimeMillis) {
     if (sinceMillis != null && sinceMillis > wallTimeMillis + MAX_SINCE_LEAD_MILLIS) {
       throw new IllegalArgumentException(
           "since must be in epoch milliseconds and at most a day after this device's time, "
@@ -59,5 +59,20 @@ public final class ChannelOptions {
               + ", got "
               + sinceMillis);
     }
+  }
+
+  /** Returns whether the name is taken without normalization. */
+  public boolean isExactName() {
+    return isExactName;
+  }
+
+  /** Returns the priority, or null if these options leave it unchanged. */
+  public @Nullable FetchPriority getPriority() {
+    return priority;
+  }
+
+  /** Returns the start of the history in Unix milliseconds, or null if it is left unchanged. */
+  public @Nullable Long getSinceMillis() {
+    return sinceMillis;
   }
 }

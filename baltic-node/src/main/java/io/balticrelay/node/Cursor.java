@@ -41,15 +41,18 @@ public record Cursor(long offset, int prefixHash, long prunedCount) {
         parts.length == 3 ? Long.parseLong(parts[2]) : 0);
   }
 
-  Cursor markGap() {
+  /** For the library only: returns this cursor, marked as lying before a reported gap. */
+  public Cursor markGap() {
     return new Cursor(offset, prefixHash, prunedCount | GAP_MARK);
   }
 
-  boolean isGapMarked() {
+  /** For the library only: returns whether this is a result of {@link #markGap}. */
+  public boolean isGapMarked() {
     return (prunedCount & GAP_MARK) != 0;
   }
 
-  long getUnmarkedCount() {
+  /** For the library only: returns {@link #prunedCount} without the mark of {@link #markGap}. */
+  public long getUnmarkedCount() {
     return prunedCount & ~GAP_MARK;
   }
 

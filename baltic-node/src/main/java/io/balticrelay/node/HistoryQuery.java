@@ -15,10 +15,10 @@ public final class HistoryQuery {
   public static final HistoryQuery NEWEST =
       new HistoryQuery(null, DEFAULT_LIMIT, MAX_PAYLOAD_BYTES, false);
 
-  final @Nullable ConversationPosition before;
-  final int limit;
-  final int maxPayloadBytes;
-  final boolean includesPreview;
+  private final @Nullable ConversationPosition before;
+  private final int limit;
+  private final int maxPayloadBytes;
+  private final boolean includesPreview;
 
   private HistoryQuery(
       @Nullable ConversationPosition before,
@@ -57,5 +57,25 @@ public final class HistoryQuery {
   /** Includes the verified messages whose predecessors have not arrived. */
   public HistoryQuery withPreview() {
     return new HistoryQuery(before, limit, maxPayloadBytes, true);
+  }
+
+  /** Returns the position before which the page ends, or null for the newest page. */
+  public @Nullable ConversationPosition getBefore() {
+    return before;
+  }
+
+  /** Returns the limit on the page's message count. */
+  public int getLimit() {
+    return limit;
+  }
+
+  /** Returns the limit on the page's payload bytes. */
+  public int getMaxPayloadBytes() {
+    return maxPayloadBytes;
+  }
+
+  /** Returns whether the page includes the preview. */
+  public boolean includesPreview() {
+    return includesPreview;
   }
 }

@@ -1,5 +1,6 @@
 package io.balticrelay.node;
 
+import io.balticrelay.node.internal.codec.ByteBuffers;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -66,12 +67,6 @@ public record Message(
 
   /** Returns a copy of the payload. */
   public byte[] copyPayload() {
-    return copyBytes(payload);
-  }
-
-  static byte[] copyBytes(ByteBuffer payload) {
-    byte[] bytes = new byte[payload.remaining()];
-    payload.duplicate().get(bytes);
-    return bytes;
+    return ByteBuffers.copyBytes(payload);
   }
 }

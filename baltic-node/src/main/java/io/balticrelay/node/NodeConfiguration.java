@@ -1,6 +1,7 @@
 package io.balticrelay.node;
 
 import io.balticrelay.node.identity.DeviceIdentity;
+import io.balticrelay.node.internal.codec.LineFiles;
 import io.balticrelay.protocol.channel.FetchPriority;
 import io.balticrelay.protocol.port.StoreException;
 import io.balticrelay.store.file.DurableFiles;
@@ -56,11 +57,11 @@ public final class NodeConfiguration {
   }
 
   /** Returns the timestamps of the oldest history to fetch, by channel name. */
-  Map<String, Long> readSinceMillis() throws IOException {
+  public Map<String, Long> readSinceMillis() throws IOException {
     return readOptions(sinceFile, Long::parseUnsignedLong);
   }
 
-  void writeSinceMillis(Map<String, Long> sinceMillis) {
+  public void writeSinceMillis(Map<String, Long> sinceMillis) {
     writeOptions(sinceFile, sinceMillis);
   }
 
@@ -94,7 +95,7 @@ public final class NodeConfiguration {
     }
   }
 
-  void writePriorities(Map<String, FetchPriority> priorities) {
+  public void writePriorities(Map<String, FetchPriority> priorities) {
     writeOptions(prioritiesFile, priorities);
   }
 
@@ -120,7 +121,7 @@ public final class NodeConfiguration {
    * They replace the earlier ones, so that obsolete addresses do not accumulate. No failure of the
    * file keeps the node from starting.
    */
-  Collection<InetSocketAddress> updateAddedContacts(Collection<InetSocketAddress> added) {
+  public Collection<InetSocketAddress> updateAddedContacts(Collection<InetSocketAddress> added) {
     try {
       if (added.isEmpty()) {
         return readEntries(addedContactsFile, Addresses::parseContact);

@@ -20,7 +20,7 @@ public final class PostReceipt {
     this(stored, saved, () -> id);
   }
 
-  PostReceipt(
+  public PostReceipt(
       CompletableFuture<Void> stored,
       CompletableFuture<List<MemberId>> saved,
       Supplier<MessageId> idSupplier) {

@@ -1,9 +1,9 @@
 package io.balticrelay.node;
 
 import io.balticrelay.node.identity.Authority;
+import io.balticrelay.node.internal.codec.StatementText;
 import io.balticrelay.protocol.channel.Statement;
 import io.balticrelay.protocol.identity.ChannelId;
-import io.balticrelay.protocol.messaging.Messaging;
 import io.balticrelay.protocol.retention.RetentionPolicy;
 
 /** The text form of a retention policy, in which an operator passes it to any follower. */
@@ -24,17 +24,5 @@ public final class RetentionPolicies {
                 ChannelId.fromName(channel),
                 subject -> authority.signStatement(Statement.SIGNATURE_KIND, subject));
     return StatementText.formatStatement(policy);
-  }
-
-  /** Runs on the protocol thread. */
-  static HistoryFloor readFloor(NodeEngine engine, Messaging messaging, String channelName) {
-    String name = engine.followedChannels.resolveFollowedName(channelName);
-    ChannelId channel = ChannelId.fromName(name);
-    RetentionPolicy policy = RetentionPolicy.findPolicy(messaging.getStatements(channel));
-    return new HistoryFloor(
-        engine.store.getReader(channel).getFloorOffset(),
-        engine.followedChannels.getSinceMillis(name),
-        policy == null ? 0 : policy.dayCount(),
-        policy == null ? 0 : policy.version());
   }
 }

@@ -1,5 +1,6 @@
 package io.balticrelay.node;
 
+import io.balticrelay.node.internal.codec.ByteBuffers;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,6 @@ public record StoredPost(
     ByteBuffer payload) {
   /** Returns a copy of the payload. */
   public byte[] copyPayload() {
-    return Message.copyBytes(payload);
+    return ByteBuffers.copyBytes(payload);
   }
 }

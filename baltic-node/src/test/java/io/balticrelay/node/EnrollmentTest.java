@@ -11,6 +11,7 @@ import io.balticrelay.node.identity.Authority;
 import io.balticrelay.node.identity.DeviceIdentity;
 import io.balticrelay.node.identity.EnrolledDevice;
 import io.balticrelay.node.identity.Enrollment;
+import io.balticrelay.node.internal.codec.StatementText;
 import io.balticrelay.protocol.identity.DeviceClass;
 import io.balticrelay.protocol.identity.MemberId;
 import java.io.IOException;

@@ -7,6 +7,8 @@ import static io.balticrelay.node.TestDeployment.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.balticrelay.node.BalticException.Reason;
+import io.balticrelay.node.internal.DefaultNodeBuilder;
+import io.balticrelay.node.internal.execution.NodeEnvironment;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.store.DiskStore;
@@ -132,10 +134,10 @@ class ForgottenDamageTest {
   /** Returns once the check of the log has left {@code intactCount} available messages. */
   private void startNode(int intactCount) throws Exception {
     NodeBuilder builder = deployment.createBuilder("device").setOffline(true);
-    builder.environment =
+    ((DefaultNodeBuilder) builder).environment =
         new NodeEnvironment() {
           @Override
-          DiskStore openStore(
+          public DiskStore openStore(
               Path directory,
               MemberId self,
               Executor executor,

@@ -6,6 +6,7 @@ import static io.balticrelay.node.TestDeployment.decodePayloads;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.balticrelay.node.BalticException.Reason;
+import io.balticrelay.node.internal.stream.HistoryReader;
 import io.balticrelay.protocol.message.MessageRange;
 import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.message.VerifiedRange;

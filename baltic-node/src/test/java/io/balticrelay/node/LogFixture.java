@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.balticrelay.node.identity.Authority;
 import io.balticrelay.node.identity.DeviceIdentity;
+import io.balticrelay.node.internal.state.IncompleteChannels;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.DeviceClass;
 import io.balticrelay.protocol.identity.MemberId;
@@ -34,36 +35,36 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /** Writes an author's messages into the store of a stopped device, in any order of channels. */
-final class LogFixture {
+public final class LogFixture {
   private final DeviceIdentity author;
   private final Map<String, List<VerifiedRange>> feeds = new TreeMap<>();
   private final Path dataDirectory;
   private String lastChannel;
 
-  LogFixture(Path dataDirectory) {
+  public LogFixture(Path dataDirectory) {
     this(dataDirectory, Authority.fromSeed(1).enrollDevice(DeviceClass.PHONE));
   }
 
-  LogFixture(Path dataDirectory, DeviceIdentity author) {
+  public LogFixture(Path dataDirectory, DeviceIdentity author) {
     this.dataDirectory = dataDirectory;
     this.author = author;
   }
 
   /** Returns a writer of the same messages into another device's store. */
-  LogFixture copyTo(Path otherDirectory) {
+  public LogFixture copyTo(Path otherDirectory) {
     LogFixture copy = new LogFixture(otherDirectory, author);
     copy.feeds.putAll(feeds);
     return copy;
   }
 
-  MemberId getAuthor() {
+  public MemberId getAuthor() {
     return author.getMemberId();
   }
 
   /**
    * Signs one range. Each payload is its timestamp, and the first depends on all other channels.
    */
-  void signMessages(String channel, long... timestamps) {
+  public void signMessages(String channel, long... timestamps) {
     List<Dependency> dependencies = new ArrayList<>();
     feeds.forEach(
         (name, feed) -> {
@@ -129,16 +130,16 @@ final class LogFixture {
             posts));
   }
 
-  List<VerifiedRange> getRanges(String channel) {
+  public List<VerifiedRange> getRanges(String channel) {
     return feeds.get(channel);
   }
 
-  void storeMessages(String... channels) throws IOException, InterruptedException {
+  public void storeMessages(String... channels) throws IOException, InterruptedException {
     updateLogs(channels, (name, log) -> getRanges(name).forEach(log::appendRange));
   }
 
   /** Stores only the last range, as when peers have pruned its predecessors. */
-  void storeAfterGap(String channel) throws IOException, InterruptedException {
+  public void storeAfterGap(String channel) throws IOException, InterruptedException {
     VerifiedRange last = getRanges(channel).get(getRanges(channel).size() - 1);
     MessageRange range = last.range();
     FeedFloor floor =
@@ -221,7 +222,7 @@ final class LogFixture {
     return drafts.get(0);
   }
 
-  void pruneMessages(String... channels) throws IOException, InterruptedException {
+  public void pruneMessages(String... channels) throws IOException, InterruptedException {
     // The first call seals the active segment, and may leave it to the second.
     for (int index = 0; index < 2; index++) {
       updateLogs(channels, (name, log) -> log.pruneBefore(log.getAppendPosition()));

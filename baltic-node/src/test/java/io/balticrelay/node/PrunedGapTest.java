@@ -7,6 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.balticrelay.node.identity.Authority;
+import io.balticrelay.node.internal.DefaultBalticNode;
+import io.balticrelay.node.internal.DefaultNodeBuilder;
+import io.balticrelay.node.internal.NodeEngine;
+import io.balticrelay.node.internal.execution.NodeEnvironment;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.DeviceClass;
 import io.balticrelay.protocol.message.FeedFloor;
@@ -72,15 +76,15 @@ class PrunedGapTest {
       throws Exception {
     AtomicLong clockOffsetMillis = new AtomicLong();
     NodeBuilder builder = deployment.createBuilder("device").setOffline(true).addChannel(CHANNEL);
-    builder.environment =
+    ((DefaultNodeBuilder) builder).environment =
         new NodeEnvironment() {
           @Override
-          long getWallTimeMillis() {
+          public long getWallTimeMillis() {
             return super.getWallTimeMillis() + clockOffsetMillis.get();
           }
         };
-    NodeEngine engine = NodeEngine.startNode(builder);
-    try (BalticNode node = new BalticNode(engine)) {
+    NodeEngine engine = NodeEngine.startNode((DefaultNodeBuilder) builder);
+    try (BalticNode node = new DefaultBalticNode(engine)) {
       ChannelId channel = ChannelId.fromName(CHANNEL);
       awaitResult(engine.calls.runCall(() -> engine.events.onCaughtUpChanged(channel, true)));
       Subscription subscription =

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.balticrelay.node.identity.Authority;
 import io.balticrelay.node.identity.DeviceIdentity;
+import io.balticrelay.node.internal.posting.PostRequest;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.DeviceClass;
 import io.balticrelay.protocol.message.Dependency;

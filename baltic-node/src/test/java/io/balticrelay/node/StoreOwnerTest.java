@@ -3,6 +3,7 @@ package io.balticrelay.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.balticrelay.node.internal.execution.NodeEnvironment;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.FeedPosition;

@@ -4,6 +4,11 @@ import static io.balticrelay.node.TestDeployment.awaitResult;
 import static io.balticrelay.node.TestDeployment.readMessages;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.balticrelay.node.internal.DefaultBalticNode;
+import io.balticrelay.node.internal.NodeEngine;
+import io.balticrelay.node.internal.privacy.KeyGrant;
+import io.balticrelay.node.internal.privacy.OfflineChannelFixture;
+import io.balticrelay.node.internal.roster.ChannelRoster;
 import io.balticrelay.protocol.message.Post;
 import io.balticrelay.testing.ExpectedFailure;
 import java.io.IOException;
@@ -39,8 +44,8 @@ final class WithheldKeyTest extends OfflineChannelFixture {
 
     Post readablePost = encryptPost(creator);
     appendPost(creator, creator, channel, readablePost);
-    awaitResult(new BalticNode(creator).awaitMessageCount(channel, 2));
-    stream = new BalticNode(creator).subscribe(channel, Cursor.START);
+    awaitResult(new DefaultBalticNode(creator).awaitMessageCount(channel, 2));
+    stream = new DefaultBalticNode(creator).subscribe(channel, Cursor.START);
   }
 
   @Test

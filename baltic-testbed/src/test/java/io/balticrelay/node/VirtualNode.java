@@ -1,5 +1,9 @@
 package io.balticrelay.node;
 
+import io.balticrelay.node.internal.DefaultBalticNode;
+import io.balticrelay.node.internal.DefaultNodeBuilder;
+import io.balticrelay.node.internal.NodeEngine;
+import io.balticrelay.node.internal.execution.NodeEnvironment;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.Hash;
@@ -46,24 +50,25 @@ public final class VirtualNode {
     int segmentBytes = SEGMENT_BYTES[random.nextInt(SEGMENT_BYTES.length)];
     int maxDelayMicros = MAX_WORKER_DELAY_MICROS[random.nextInt(MAX_WORKER_DELAY_MICROS.length)];
     threads = new VirtualThreads(process, () -> 1 + random.nextInt(maxDelayMicros));
-    builder
-        .setRuntime(threads.createRuntime())
+    DefaultNodeBuilder settings = (DefaultNodeBuilder) builder;
+    settings
+        .setThreads(threads.createNodeThreads())
         .setMonotonicClock(() -> 1000 * process.getClockMicros())
         .setLanDiscovery(LanDiscovery.DISABLED);
-    builder.environment =
+    settings.environment =
         new NodeEnvironment() {
           @Override
-          long getWallTimeMillis() {
+          public long getWallTimeMillis() {
             return wallClockMillis.getAsLong();
           }
 
           @Override
-          Random createRandom() {
+          public Random createRandom() {
             return new Random(random.nextLong());
           }
 
           @Override
-          DiskStore openStore(
+          public DiskStore openStore(
               Path directory,
               MemberId self,
               Executor protocolExecutor,
@@ -81,15 +86,15 @@ public final class VirtualNode {
           }
 
           @Override
-          Transport createSubstituteTransport() {
+          public Transport createSubstituteTransport() {
             return transport;
           }
         };
     threads.runBlockingCall(
         () -> {
           try {
-            engine = NodeEngine.startNode(builder);
-            node = new BalticNode(engine);
+            engine = NodeEngine.startNode(settings);
+            node = new DefaultBalticNode(engine);
           } catch (IOException e) {
             throw new UncheckedIOException(e);
           }

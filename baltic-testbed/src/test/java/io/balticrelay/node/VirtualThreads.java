@@ -1,5 +1,6 @@
 package io.balticrelay.node;
 
+import io.balticrelay.node.internal.runtime.NodeThreads;
 import io.balticrelay.protocol.port.Scheduler;
 import io.balticrelay.testbed.simulator.engine.VirtualProcess;
 import io.netty.channel.AbstractEventLoop;
@@ -39,9 +40,9 @@ final class VirtualThreads {
     this.workerDelayMicros = workerDelayMicros;
   }
 
-  NodeRuntime createRuntime() {
+  NodeThreads createNodeThreads() {
     VirtualExecutor workers = new VirtualExecutor(this::addWorkerTask);
-    return new NodeRuntime(
+    return new NodeThreads(
         new VirtualExecutor(this::addProtocolTask),
         workers,
         workers,

@@ -1,6 +1,6 @@
 package io.balticrelay.testbed.fleet;
 
-import io.balticrelay.node.LineFiles;
+import io.balticrelay.node.internal.codec.LineFiles;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.UnknownHostException;

@@ -1,0 +1,199 @@
+package io.balticrelay.node.internal.privacy;
+
+import com.google.protobuf.ByteString;
+import io.balticrelay.node.BalticNode;
+import io.balticrelay.node.ChannelNames;
+import io.balticrelay.node.identity.DeviceIdentity;
+import io.balticrelay.node.internal.execution.ProtocolCalls;
+import io.balticrelay.node.internal.roster.ChannelCrypto;
+import io.balticrelay.protocol.channel.Statement;
+import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.port.StoreException;
+import io.balticrelay.protocol.wire.MalformedDataException;
+import io.balticrelay.protocol.wire.WireReader;
+import io.balticrelay.protocol.wire.WireWriter;
+import io.balticrelay.store.file.DurableFiles;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.SeekableByteChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The directory {@code identity/private-channels}: a file for each private channel that the device
+ * has followed, or acknowledged a post in. It has the name, which is empty unless the device has
+ * followed the channel, and the {@link Contents}. Thread-safe.
+ */
+final class RosterFiles implements AutoCloseable {
+  private final Path directory;
+  private final Map<ChannelId, String> names = new ConcurrentHashMap<>();
+
+  /** The name in each file, by the file's name. It is empty if it could not be read. */
+  private final Map<String, String> storedNames = new ConcurrentHashMap<>();
+
+  private final Map<ChannelId, Contents> unwrittenContents = new ConcurrentHashMap<>();
+
+  /** Guarded by this. */
+  private boolean isClosed;
+
+  /**
+   * What must survive the loss of the store.
+   *
+   * @param statements the private statements, whose signatures the reader checks
+   * @param sealedKeys the result of {@link KeyVault#getSealedKeys}
+   */
+  record Contents(List<Statement> statements, List<ByteString> sealedKeys) {
+    static final Contents EMPTY = new Contents(List.of(), List.of());
+  }
+
+  RosterFiles(Path dataDirectory) throws IOException {
+    directory = DeviceIdentity.getDirectory(dataDirectory).resolve("private-channels");
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, "????????????????")) {
+      for (Path file : files) {
+        storedNames.put(file.getFileName().toString(), "");
+        loadName(file);
+      }
+    } catch (NoSuchFileException e) {
+      LoggerFactory.getLogger(BalticNode.class).debug("{} does not exist yet", directory);
+    }
+  }
+
+  /** Reads only the start of {@code file}, so that damage after the name does not lose it. */
+  private void loadName(Path file) {
+    try (SeekableByteChannel input = Files.newByteChannel(file)) {
+      ByteBuffer start = ByteBuffer.allocate(Long.BYTES + ChannelNames.MAX_BYTES);
+      input.read(start);
+      readName(file, new WireReader(ByteBuffer.wrap(start.array(), 0, start.position())));
+    } catch (IOException | MalformedDataException e) {
+      LoggerFactory.getLogger(BalticNode.class)
+          .warn("cannot read {}; follow the channel to publish its posts: {}", file, e.toString());
+    }
+  }
+
+  private void readName(Path file, WireReader reader) {
+    String name =
+        StandardCharsets.UTF_8.decode(reader.readBuffer(ChannelNames.MAX_BYTES)).toString();
+    ChannelId id = ChannelId.fromName(name);
+    if (getFile(id).equals(file)) {
+      names.put(id, name);
+      storedNames.put(id.toString(), name);
+    }
+  }
+
+  Collection<String> getNames() {
+    return names.values();
+  }
+
+  /** Makes the next {@link #writeFile} of that channel store {@code name}. */
+  void addName(String name) {
+    names.put(ChannelId.fromName(name), name);
+  }
+
+  boolean hasContents(ChannelId id) {
+    return unwrittenContents.containsKey(id) || storedNames.containsKey(id.toString());
+  }
+
+  /**
+   * Returns the latest contents, and blocks if they are only in the file.
+   *
+   * @throws StoreException if the file cannot be read
+   */
+  Contents readContents(ChannelId id) {
+    Contents unwritten = unwrittenContents.get(id);
+    if (unwritten != null) {
+      return unwritten;
+    }
+    Path file = getFile(id);
+    try {
+      ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(file));
+      WireReader reader = new WireReader(bytes);
+      readName(file, reader);
+      List<Statement> statements = reader.readList(Integer.MAX_VALUE, Statement::readFrom);
+      // The files that belong to store format 3 end here.
+      return new Contents(
+          statements,
+          bytes.hasRemaining()
+              ? reader.readList(Integer.MAX_VALUE, RosterFiles::readSealedKey)
+              : List.of());
+    } catch (NoSuchFileException e) {
+      return Contents.EMPTY;
+    } catch (MalformedDataException e) {
+      LoggerFactory.getLogger(BalticNode.class).warn("{} is damaged, and is replaced", file);
+      return Contents.EMPTY;
+    } catch (IOException e) {
+      throw new StoreException("cannot read " + file + ": " + e, false, e);
+    }
+  }
+
+  /** Renames an unreadable file, so that a new one can be written without destroying it. */
+  synchronized void renameUnreadableFile(ChannelId id, long wallTimeMillis) {
+    Path target = directory.resolve(id + ".unreadable-" + wallTimeMillis);
+    try {
+      DurableFiles.renameFile(getFile(id), target);
+    } catch (IOException e) {
+      throw new StoreException("cannot rename " + getFile(id) + ": " + e, false, e);
+    }
+    storedNames.remove(id.toString());
+    LoggerFactory.getLogger(BalticNode.class)
+        .warn("{} stays unreadable, and is replaced from the store; see {}", getFile(id), target);
+  }
+
+  private static ByteString readSealedKey(WireReader reader) {
+    return ByteString.copyFrom(reader.readBytes(ChannelCrypto.SEALED_KEY_BYTES));
+  }
+
+  /** Sets what {@link #writeFile} writes. */
+  void setContents(ChannelId id, Contents contents) {
+    unwrittenContents.put(id, contents);
+  }
+
+  /** Blocks until the name and the latest contents are durable. */
+  synchronized void writeFile(ChannelId id) {
+    if (isClosed) {
+      throw ProtocolCalls.createClosedException();
+    } else if (!unwrittenContents.containsKey(id)
+        && names.getOrDefault(id, "").equals(storedNames.get(id.toString()))) {
+      return;
+    }
+    Contents contents = readContents(id);
+    String name = names.getOrDefault(id, "");
+    try {
+      Files.createDirectories(directory);
+    } catch (IOException e) {
+      throw new StoreException("cannot create " + directory + ": " + e, false, e);
+    }
+    DurableFiles.replaceFile(
+        getFile(id),
+        WireWriter.encodeValue(
+            writer -> {
+              writer.writeBuffer(StandardCharsets.UTF_8.encode(name));
+              writer.writeList(contents.statements, Statement::writeTo);
+              writer.writeList(
+                  contents.sealedKeys, (key, output) -> output.writeBytes(key.toByteArray()));
+            }));
+    storedNames.put(id.toString(), name);
+    unwrittenContents.remove(id, contents);
+  }
+
+  /** Writes what is outstanding, so that no write follows the release of the data directory. */
+  @Override
+  public synchronized void close() {
+    try {
+      unwrittenContents.keySet().forEach(this::writeFile);
+    } finally {
+      isClosed = true;
+    }
+  }
+
+  private Path getFile(ChannelId id) {
+    return directory.resolve(id.toString());
+  }
+}

@@ -1,0 +1,519 @@
+package io.balticrelay.node.internal.roster;
+
+import com.google.protobuf.ByteString;
+import io.balticrelay.protocol.channel.Statement;
+import io.balticrelay.protocol.channel.StatementSet;
+import io.balticrelay.protocol.identity.MemberId;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The members of a private channel. The administrator signs one statement for each member, so a
+ * change from a stale copy cannot undo another member's. Immutable.
+ *
+ * <p>The present administrator's statements decide first, and then the appointment. Its copy of the
+ * roster may be stale, and an earlier administrator's key may be stolen, so earlier statements
+ * count only to reduce access: a listed device stays listed, and only an addition ends a removal. A
+ * revoked administrator's additions count only with {@link Attestations}.
+ */
+public final class ChannelRoster {
+  public static final int MAX_MEMBER_COUNT = 128;
+
+  /** The key is the member's id. The body is the result of {@link #encodeChange}. */
+  public static final String MEMBER_KIND = StatementSet.PRIVATE_KIND_PREFIX + "member 1";
+
+  /** The authority's statement. The key is the administrator's id; the body lists members. */
+  public static final String APPOINTMENT_KIND =
+      StatementSet.PRIVATE_KIND_PREFIX + "administrator 1";
+
+  /** Each follower's statement. The body is the key for which its grants are encrypted. */
+  public static final String PUBLIC_KEY_KIND = StatementSet.PRIVATE_KIND_PREFIX + "public key 1";
+
+  /** The start of an addition's body. Earlier builds wrote only this, or nothing for a removal. */
+  public static final ByteString ADDITION = ByteString.copyFrom(new byte[] {1});
+
+  /** 557 years of milliseconds. Keeps an administrator from exhausting its successor's versions. */
+  private static final long MAX_VERSIONS_PER_TERM = 1L << 44;
+
+  private static final int CHANGE_HEADER_BYTES = 1 + Long.BYTES;
+  private static final int MAX_REMOVAL_ID_COUNT = 64;
+
+  /** A version and a zero byte, by which its length differs from that of a removal id. */
+  private static final int READMISSION_BYTES = Long.BYTES + 1;
+
+  /** The version of a device that the appointment omits. Any later listing ends its exclusion. */
+  private static final long OMITTED_VERSION = -1;
+
+  private final SortedMap<MemberId, Entry> entries = new TreeMap<>();
+  private final List<Statement> statements = new ArrayList<>();
+  private final SortedMap<MemberId, ByteString> publicKeys = new TreeMap<>();
+  private final MemberId administrator;
+  private final long term;
+  private final long version;
+  private final long highestSignedVersion;
+  private final boolean hasUncopiedRemoval;
+  private final boolean isOwnAdditionDisputed;
+  private final SortedMap<MemberId, Long> signedMemberVersions;
+
+  /**
+   * An addition or a removal.
+   *
+   * @param signerTerm the term in which it was signed, or else its signer's latest term
+   * @param readmissionVersion the version of the addition that has ended the last removal, or 0
+   */
+  private record Entry(long signerTerm, long version, boolean isMember, long readmissionVersion) {
+    Entry(long signerTerm, long version, boolean isMember) {
+      this(signerTerm, version, isMember, 0);
+    }
+
+    /** A replaced administrator's changes precede its successor's, whatever their versions. */
+    static Entry selectLater(Entry first, Entry second) {
+      Comparator<Entry> order =
+          Comparator.comparingLong((Entry entry) -> Math.min(entry.signerTerm, entry.version))
+              .thenComparingLong(Entry::version);
+      return order.compare(first, second) >= 0 ? first : second;
+    }
+
+    /** Returns whether this change follows one with {@code otherVersion} in {@code otherTerm}. */
+    boolean isLaterThan(long otherTerm, long otherVersion) {
+      // A version up to the term is that of a change that the term has inherited.
+      boolean isInSameOrLaterTerm =
+          otherVersion <= otherTerm || Math.min(signerTerm, version) >= otherTerm;
+      return (version > otherVersion && isInSameOrLaterTerm)
+          || (signerTerm > otherTerm && version >= signerTerm);
+    }
+  }
+
+  public ChannelRoster(
+      MemberId self, MemberId creator, StatementSet source, Predicate<MemberId> isRevoked) {
+    List<Statement> appointments = source.getStatements(APPOINTMENT_KIND);
+    appointments.removeIf(statement -> statement.signer() != null);
+    appointments.sort(
+        Comparator.comparingLong(Statement::version).thenComparingLong(Statement::key));
+    statements.addAll(appointments);
+    Map<MemberId, Long> termsByAdministrator = new HashMap<>(Map.of(creator, 0L));
+    Map<MemberId, Entry> earlierEntries = new HashMap<>(Map.of(creator, new Entry(0, 0, true)));
+    Set<MemberId> copiedMembers = Set.of();
+    long copiedVersion = Long.MAX_VALUE;
+    for (Statement appointment : appointments) {
+      MemberId appointee = new MemberId(appointment.key());
+      termsByAdministrator.put(appointee, appointment.version());
+      earlierEntries.put(appointee, new Entry(appointment.version(), appointment.version(), true));
+      copiedMembers = new HashSet<>();
+      ByteBuffer body = appointment.body().asReadOnlyByteBuffer();
+      while (body.remaining() > Long.BYTES) {
+        MemberId member = new MemberId(body.getLong());
+        earlierEntries.putIfAbsent(member, new Entry(0, 0, true));
+        if (body.get() == 1) {
+          copiedMembers.add(member);
+        }
+      }
+      copiedVersion = body.remaining() == Long.BYTES ? body.getLong() : Long.MAX_VALUE;
+    }
+    Statement latest = appointments.isEmpty() ? null : appointments.get(appointments.size() - 1);
+    administrator = latest == null ? creator : new MemberId(latest.key());
+    term = latest == null ? 0 : latest.version();
+
+    List<Statement> changes = source.getStatements(MEMBER_KIND);
+    changes.removeIf(change -> !termsByAdministrator.containsKey(change.getSignerId()));
+    long latestVersion = term;
+    Map<MemberId, Long> highestVersions = new HashMap<>();
+    for (Statement change : changes) {
+      statements.add(change);
+      MemberId member = new MemberId(change.key());
+      Entry entry =
+          parseChange(
+              change, Objects.requireNonNull(termsByAdministrator.get(change.getSignerId())));
+      boolean isInPresentTerm =
+          administrator.equals(change.getSignerId())
+              && entry.signerTerm == term
+              && change.version() > term
+              && change.version() - term <= MAX_VERSIONS_PER_TERM;
+      (isInPresentTerm ? entries : earlierEntries).merge(member, entry, Entry::selectLater);
+      highestVersions.merge(member, change.version(), Math::max);
+      if (isInPresentTerm || change.version() <= getMaxClockVersion()) {
+        latestVersion = Math.max(latestVersion, change.version());
+      }
+    }
+    highestVersions.keySet().removeAll(entries.keySet());
+    Set<MemberId> changedMembers = Set.copyOf(entries.keySet());
+    earlierEntries.keySet().removeAll(changedMembers);
+    List<Statement> attestations = source.getStatements(Attestations.KIND);
+    attestations.removeIf(
+        statement -> {
+          MemberId signer = statement.getSignerId();
+          return signer == null || isRevoked.test(signer);
+        });
+    hasUncopiedRemoval = inheritEntries(earlierEntries, copiedMembers, copiedVersion, attestations);
+    applyEpochExclusions(source, highestVersions, copiedVersion);
+    entries.put(administrator, new Entry(term, term, true));
+    version = latestVersion;
+    highestSignedVersion = changes.stream().mapToLong(Statement::version).reduce(term, Math::max);
+    entries.replaceAll(
+        (member, entry) ->
+            isRevoked.test(member) ? new Entry(term, KeyEpoch.Scope.REVOKED, false) : entry);
+    signedMemberVersions = getMemberVersions();
+    isOwnAdditionDisputed =
+        isRevoked.test(administrator)
+            && omitUnattestedMembers(
+                self,
+                changedMembers,
+                AuthorityStatements.findRosters(source, administrator),
+                attestations,
+                Attestations.findStatement(source, Attestations.FIRST_ROSTER_KIND, self, term));
+    for (Statement publicKey : source.getStatements(PUBLIC_KEY_KIND)) {
+      MemberId signer = publicKey.getSignerId();
+      if (signer != null && isMember(signer) && publicKey.key() == 0) {
+        statements.add(publicKey);
+        publicKeys.put(signer, publicKey.body());
+      }
+    }
+  }
+
+  /**
+   * Returns the body of the administrator's next change: 1 for an addition or 0; the term, so that
+   * no reappointment revives it; the ids of its latest removals of {@code member}; and an
+   * addition's {@link Entry#readmissionVersion}, unless that is 0.
+   *
+   * @param removalId a random id if this is a removal, and null for an addition
+   */
+  public ByteString encodeChange(MemberId member, long changeVersion, @Nullable Long removalId) {
+    List<Long> removalIds = getRemovalIds(member);
+    if (removalId != null) {
+      removalIds.add(removalId);
+    }
+    int count = Math.min(removalIds.size(), MAX_REMOVAL_ID_COUNT);
+    Entry previous = entries.get(member);
+    long readmissionVersion = 0;
+    if (removalId == null && previous != null) {
+      readmissionVersion = previous.isMember ? previous.readmissionVersion : changeVersion;
+    }
+    int suffixBytes = readmissionVersion == 0 ? 0 : READMISSION_BYTES;
+    ByteBuffer body = ByteBuffer.allocate(CHANGE_HEADER_BYTES + count * Long.BYTES + suffixBytes);
+    body.put((byte) (removalId == null ? 1 : 0)).putLong(term);
+    removalIds.subList(removalIds.size() - count, removalIds.size()).forEach(body::putLong);
+    if (readmissionVersion != 0) {
+      body.putLong(readmissionVersion);
+    }
+    return ByteString.copyFrom(body.array());
+  }
+
+  /** Returns the removals that the administrator knew at its last change of {@code member}. */
+  public List<Long> getRemovalIds(MemberId member) {
+    List<Long> removalIds = new ArrayList<>();
+    for (Statement change : statements) {
+      if (change.kind().equals(MEMBER_KIND)
+          && change.key() == member.value()
+          && administrator.equals(change.getSignerId())) {
+        ByteBuffer body = ByteBuffer.wrap(change.body().toByteArray());
+        for (int offset = CHANGE_HEADER_BYTES;
+            offset + Long.BYTES <= findReadmissionOffset(change.body());
+            offset += Long.BYTES) {
+          removalIds.add(body.getLong(offset));
+        }
+      }
+    }
+    return removalIds;
+  }
+
+  /** Returns the size of {@code body} if it has no readmission version. */
+  private static int findReadmissionOffset(ByteString body) {
+    int offset = body.size() - READMISSION_BYTES;
+    return offset >= CHANGE_HEADER_BYTES && (offset - CHANGE_HEADER_BYTES) % Long.BYTES == 0
+        ? offset
+        : body.size();
+  }
+
+  private static Entry parseChange(Statement change, long latestSignerTerm) {
+    ByteString body = change.body();
+    long signedTerm =
+        body.size() >= CHANGE_HEADER_BYTES
+            ? body.substring(1).asReadOnlyByteBuffer().getLong()
+            : latestSignerTerm;
+    ByteBuffer suffix = body.substring(findReadmissionOffset(body)).asReadOnlyByteBuffer();
+    return new Entry(
+        Math.min(signedTerm, latestSignerTerm),
+        change.version(),
+        body.startsWith(ADDITION),
+        suffix.hasRemaining() ? suffix.getLong() : 0);
+  }
+
+  /** Returns whether an earlier administrator has removed one of {@code copiedMembers}. */
+  private boolean inheritEntries(
+      Map<MemberId, Entry> earlierEntries,
+      Set<MemberId> copiedMembers,
+      long copiedVersion,
+      List<Statement> attestations) {
+    boolean hasRemoval = false;
+    for (Map.Entry<MemberId, Entry> earlier : earlierEntries.entrySet()) {
+      MemberId member = earlier.getKey();
+      Entry entry = earlier.getValue();
+      if (!entry.isMember) {
+        // The limit on the version lets each later addition exceed it.
+        entry = new Entry(term, Math.min(term, entry.version), false);
+        hasRemoval |= copiedMembers.contains(member);
+      } else if (!copiedMembers.contains(member)
+          || (entry.readmissionVersion > copiedVersion
+              && new Attestations(
+                      attestations,
+                      entry.signerTerm,
+                      signer -> !signer.equals(member) && copiedMembers.contains(signer))
+                  .isRefuted(member, entry.readmissionVersion))) {
+        entry = new Entry(term, OMITTED_VERSION, false);
+      }
+      entries.put(member, entry);
+    }
+    return hasRemoval;
+  }
+
+  /**
+   * Voids the additions that the administrator may have signed after its revocation. Returns
+   * whether this roster or that of another member voids the addition of {@code self}.
+   */
+  private boolean omitUnattestedMembers(
+      MemberId self,
+      Set<MemberId> changedMembers,
+      List<AttestedRoster> authorityRosters,
+      List<Statement> attestations,
+      @Nullable Statement firstRoster) {
+    Attestations memberAttestations = new Attestations(attestations, term, this::isListed);
+    Set<MemberId> inheritedMembers = new HashSet<>();
+    Map<MemberId, Long> minVersions = new HashMap<>();
+    for (MemberId member : getMembers()) {
+      long minVersion = Objects.requireNonNull(entries.get(member)).readmissionVersion;
+      if (changedMembers.contains(member)
+          && !memberAttestations.isAttestedByAuthority(member, minVersion, authorityRosters)) {
+        minVersions.put(member, minVersion);
+      } else {
+        inheritedMembers.add(member);
+      }
+    }
+    Set<MemberId> attestedMembers =
+        memberAttestations.findAttestedMembers(self, inheritedMembers, minVersions, firstRoster);
+    for (MemberId member : minVersions.keySet()) {
+      if (!attestedMembers.contains(member)) {
+        entries.put(member, new Entry(term, OMITTED_VERSION, false));
+      }
+    }
+    return minVersions.containsKey(self)
+        && (!isMember(self)
+            || getMembers().stream()
+                .anyMatch(
+                    member ->
+                        memberAttestations.isOmittedBy(
+                            member, self, inheritedMembers, minVersions)));
+  }
+
+  /**
+   * Returns whether the administrator is revoked, and a member has no proof that the addition of
+   * this device precedes that. Such a member grants it no key.
+   */
+  public boolean isOwnAdditionDisputed() {
+    return isOwnAdditionDisputed;
+  }
+
+  /**
+   * Keeps an earlier administrator's removal in force once an epoch of a later term excludes the
+   * device, even if an addition that the appointment's copy lacks has replaced or outranked that
+   * removal. The epoch's creator had the appointment before it had that addition.
+   *
+   * @param highestVersions for each device that the present term has not changed, the highest
+   *     version of its changes. An exclusion above it is ignored, since any member can declare one.
+   */
+  private void applyEpochExclusions(
+      StatementSet source, Map<MemberId, Long> highestVersions, long copiedVersion) {
+    Map<MemberId, Entry> additions = new HashMap<>();
+    highestVersions.forEach(
+        (member, highestVersion) -> {
+          Entry entry = Objects.requireNonNull(entries.get(member));
+          long additionVersion = Math.min(entry.version, copiedVersion);
+          if (entry.isMember && additionVersion < highestVersion) {
+            additions.put(member, new Entry(entry.signerTerm, additionVersion, true));
+          }
+        });
+    if (additions.isEmpty()) {
+      return;
+    }
+    for (Statement statement : source.getStatements(KeyEpoch.KIND)) {
+      KeyEpoch epoch = KeyEpoch.parseStatement(statement);
+      if (epoch == null || !isListed(epoch.creator()) || epoch.scope().term() > term) {
+        continue;
+      }
+      additions.forEach(
+          (member, addition) -> {
+            Long removalVersion = epoch.scope().exclusions().get(member);
+            if (removalVersion != null
+                && epoch.scope().term() > addition.signerTerm
+                && removalVersion > addition.version
+                && removalVersion <= Objects.requireNonNull(highestVersions.get(member))
+                && !addition.isLaterThan(epoch.scope().term(), removalVersion)) {
+              entries.merge(
+                  member,
+                  new Entry(term, Math.min(term, removalVersion), false),
+                  (known, removal) -> known.isMember ? removal : Entry.selectLater(known, removal));
+            }
+          });
+    }
+  }
+
+  /**
+   * Returns an appointment's body: each member's id, followed by 1, and then the roster's version
+   * if it has one. A 0 after an id marks a former member.
+   */
+  public static ByteString encodeRoster(List<MemberId> members, long version) {
+    int versionBytes = version > 0 ? Long.BYTES : 0;
+    ByteBuffer body = ByteBuffer.allocate(members.size() * (Long.BYTES + 1) + versionBytes);
+    members.forEach(member -> body.putLong(member.value()).put((byte) 1));
+    if (versionBytes > 0) {
+      body.putLong(version);
+    }
+    return ByteString.copyFrom(body.array());
+  }
+
+  /**
+   * Returns whether the appointment lists a device that an earlier administrator has removed. Only
+   * an epoch of this term keeps that administrator from replacing the removal by an addition.
+   */
+  public boolean hasUncopiedRemoval() {
+    return hasUncopiedRemoval;
+  }
+
+  /** Returns the version of each member's addition. */
+  public SortedMap<MemberId, Long> getMemberVersions() {
+    SortedMap<MemberId, Long> versions = new TreeMap<>();
+    entries.forEach(
+        (member, entry) -> {
+          if (entry.isMember) {
+            versions.put(member, entry.version);
+          }
+        });
+    return versions;
+  }
+
+  /** Like {@link #getMemberVersions}, but includes the additions that lack {@link Attestations}. */
+  public SortedMap<MemberId, Long> getSignedMemberVersions() {
+    return signedMemberVersions;
+  }
+
+  /** Returns the version of the latest appointment, or 0. */
+  public long getTerm() {
+    return term;
+  }
+
+  /** Returns the version for the administrator's next change. */
+  public long computeNextVersion(long wallTimeMillis) {
+    return Math.max(version + 1, Math.min(wallTimeMillis, getMaxClockVersion()));
+  }
+
+  /** No clock and no earlier administrator can use up the upper half of a term's versions. */
+  private long getMaxClockVersion() {
+    return term + MAX_VERSIONS_PER_TERM / 2;
+  }
+
+  public MemberId getAdministrator() {
+    return administrator;
+  }
+
+  /** Returns the statements that determine this roster and its public keys. */
+  public List<Statement> getStatements() {
+    return statements;
+  }
+
+  /** Returns the version that a further change must exceed. */
+  public long getVersion() {
+    return version;
+  }
+
+  /** Like {@link #getVersion}, but also counts administrators' versions that are too high. */
+  public long getHighestSignedVersion() {
+    return highestSignedVersion;
+  }
+
+  /** Returns the public keys of the members that have followed the channel. */
+  public SortedMap<MemberId, ByteString> getPublicKeys() {
+    return publicKeys;
+  }
+
+  /** Returns the statements that list {@code members}, and the one that has the latest version. */
+  public List<Statement> findStatements(Set<MemberId> members) {
+    List<Statement> selected = new ArrayList<>(statements);
+    selected.removeIf(
+        statement ->
+            statement.kind().equals(PUBLIC_KEY_KIND)
+                || (statement.kind().equals(MEMBER_KIND)
+                    && statement.version() != version
+                    && !members.contains(new MemberId(statement.key()))));
+    return selected;
+  }
+
+  /** Returns whether {@code member} is, or has ever been, a member. */
+  public boolean isListed(@Nullable MemberId member) {
+    return member != null && entries.containsKey(member);
+  }
+
+  public boolean isMember(@Nullable MemberId member) {
+    Entry entry = member == null ? null : entries.get(member);
+    return entry != null && entry.isMember;
+  }
+
+  /** Returns whether {@code member} is listed and revoked. */
+  public boolean isRevoked(MemberId member) {
+    Entry entry = entries.get(member);
+    return entry != null && entry.version == KeyEpoch.Scope.REVOKED && !entry.isMember;
+  }
+
+  public List<MemberId> getMembers() {
+    List<MemberId> members = new ArrayList<>(entries.keySet());
+    members.removeIf(member -> !isMember(member));
+    return members;
+  }
+
+  /** Returns whether the addition of {@code member} stays within the limit on members. */
+  public boolean hasCapacityFor(MemberId member) {
+    return isMember(member) || getMembers().size() < MAX_MEMBER_COUNT;
+  }
+
+  public List<MemberId> getFormerMembers() {
+    return List.copyOf(computeScope().exclusions().keySet());
+  }
+
+  /** Returns the scope that a key must have to be used now. */
+  public KeyEpoch.Scope computeScope() {
+    SortedMap<MemberId, Long> exclusions = new TreeMap<>();
+    entries.forEach(
+        (member, entry) -> {
+          if (!isMember(member)) {
+            exclusions.put(member, entry.version);
+          }
+        });
+    return new KeyEpoch.Scope(term, exclusions);
+  }
+
+  /**
+   * Returns whether every member may get a key with {@code scope}. A later addition ends an
+   * exclusion, unless that is a revocation. The copy in an appointment is no addition.
+   */
+  public boolean isWithinScope(KeyEpoch.Scope scope) {
+    for (Map.Entry<MemberId, Long> exclusion : scope.exclusions().entrySet()) {
+      Entry entry = entries.get(exclusion.getKey());
+      if (entry != null
+          && entry.isMember
+          && (exclusion.getValue() == KeyEpoch.Scope.REVOKED
+              || !entry.isLaterThan(scope.term(), exclusion.getValue()))) {
+        return false;
+      }
+    }
+    return scope.term() <= term;
+  }
+}

@@ -1,0 +1,224 @@
+package io.balticrelay.node.internal.state;
+
+import io.balticrelay.node.BalticException;
+import io.balticrelay.node.BalticNode;
+import io.balticrelay.node.ChannelNames;
+import io.balticrelay.node.ChannelOptions;
+import io.balticrelay.node.NodeConfiguration;
+import io.balticrelay.protocol.channel.FetchPriority;
+import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.messaging.Messaging;
+import io.balticrelay.protocol.port.StoreException;
+import java.io.IOException;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
+/** The persistent set of followed channels. Thread-safe; a change blocks until it is durable. */
+public final class FollowedChannels {
+  /** The year 5138. An earlier release stored larger values, in microseconds, without a check. */
+  private static final long MAX_STORED_SINCE_MILLIS = 100_000_000_000_000L;
+
+  private final NodeConfiguration configuration;
+  private final Map<String, ChannelId> idsByName = new ConcurrentHashMap<>();
+  private final Map<ChannelId, String> namesById = new ConcurrentHashMap<>();
+
+  /** The priorities other than NORMAL, by name. Replaced on each change. */
+  private volatile Map<String, FetchPriority> priorities;
+
+  /** The positive values of the option {@code since}, by name. Replaced on each change. */
+  private volatile Map<String, Long> sinceMillisByName;
+
+  public FollowedChannels(NodeConfiguration configuration) throws IOException {
+    this.configuration = configuration;
+    List<String> names = configuration.readChannels();
+    checkCount(new HashSet<>(names).size());
+    names.forEach(this::indexName);
+    priorities = configuration.readPriorities();
+    Map<String, Long> storedSinceMillis = new TreeMap<>(configuration.readSinceMillis());
+    storedSinceMillis.values().removeIf(millis -> millis > MAX_STORED_SINCE_MILLIS);
+    sinceMillisByName = storedSinceMillis;
+    try {
+      removeUnfollowedOptions();
+    } catch (StoreException e) {
+      // Every follow repeats it first.
+      LoggerFactory.getLogger(BalticNode.class).warn("{}", e.getMessage());
+    }
+  }
+
+  /** Returns a snapshot, ordered by name. */
+  public Map<String, ChannelId> getAll() {
+    return new TreeMap<>(idsByName);
+  }
+
+  /**
+   * Returns {@code name} if a channel is followed under exactly that name, and else its normalized
+   * form.
+   *
+   * @throws IllegalArgumentException if the name is invalid
+   */
+  public String resolveName(String name) {
+    return idsByName.containsKey(name) ? name : ChannelNames.normalizeName(name);
+  }
+
+  public String resolveName(String name, ChannelOptions options) {
+    return options.isExactName() ? ChannelNames.checkExactName(name) : resolveName(name);
+  }
+
+  /** Returns the name of {@code channel}, or null if it is not followed. */
+  public @Nullable String findName(ChannelId channel) {
+    return namesById.get(channel);
+  }
+
+  /** Returns the id of the channel with exactly {@code name}, or null if it is not followed. */
+  public @Nullable ChannelId findId(String name) {
+    return idsByName.get(name);
+  }
+
+  /** Returns a snapshot, ordered by id. */
+  public Map<ChannelId, String> getNames() {
+    return new TreeMap<>(namesById);
+  }
+
+  public FetchPriority getPriority(String name) {
+    return priorities.getOrDefault(name, FetchPriority.NORMAL);
+  }
+
+  public synchronized void addChannel(String name, ChannelOptions options) {
+    boolean isNew = !idsByName.containsKey(name);
+    if (isNew) {
+      checkCount(idsByName.size() + 1);
+      removeUnfollowedOptions();
+    }
+    if (options.getSinceMillis() != null) {
+      setSinceMillis(name, options.getSinceMillis());
+    }
+    if (options.getPriority() != null) {
+      setPriority(name, options.getPriority());
+    }
+    if (isNew) {
+      writeNames(List.of(name));
+    }
+  }
+
+  /** A failed call, a crash or an edit of the files can leave options without their channel. */
+  private void removeUnfollowedOptions() {
+    Map<String, Long> newSinceMillis = new TreeMap<>(sinceMillisByName);
+    if (newSinceMillis.keySet().retainAll(idsByName.keySet())) {
+      configuration.writeSinceMillis(newSinceMillis);
+      sinceMillisByName = newSinceMillis;
+    }
+    Map<String, FetchPriority> newPriorities = new TreeMap<>(priorities);
+    if (newPriorities.keySet().retainAll(idsByName.keySet())) {
+      configuration.writePriorities(newPriorities);
+      priorities = newPriorities;
+    }
+  }
+
+  private void setPriority(String name, FetchPriority priority) {
+    if (priority != getPriority(name)) {
+      Map<String, FetchPriority> newPriorities = new TreeMap<>(priorities);
+      newPriorities.put(name, priority);
+      newPriorities.remove(name, FetchPriority.NORMAL);
+      configuration.writePriorities(newPriorities);
+      priorities = newPriorities;
+    }
+  }
+
+  public long getSinceMillis(String name) {
+    return sinceMillisByName.getOrDefault(name, 0L);
+  }
+
+  private void setSinceMillis(String name, long sinceMillis) {
+    if (sinceMillis != getSinceMillis(name)) {
+      Map<String, Long> values = new TreeMap<>(sinceMillisByName);
+      values.put(name, sinceMillis);
+      values.remove(name, 0L);
+      configuration.writeSinceMillis(values);
+      sinceMillisByName = values;
+    }
+  }
+
+  private void indexName(String name) {
+    if (!ChannelNames.isNormalized(name)) {
+      LoggerFactory.getLogger(BalticNode.class)
+          .warn(
+              "channel name '{}' is not normalized; only followers of its exact bytes share it",
+              name);
+    }
+    ChannelId id = ChannelId.fromName(name);
+    namesById.put(id, name);
+    idsByName.put(name, id);
+  }
+
+  /** Tells the protocol to follow {@code name} with its options. Runs on the protocol thread. */
+  public void applyChannel(String name, Messaging messaging) {
+    ChannelId id = ChannelId.fromName(name);
+    messaging.followChannel(id);
+    messaging.setSince(id, getSinceMillis(name));
+    messaging.setPriority(id, getPriority(name));
+  }
+
+  public synchronized void addAll(Collection<String> names) {
+    if (!idsByName.keySet().containsAll(names)) {
+      removeUnfollowedOptions();
+      writeNames(names);
+    }
+  }
+
+  private void writeNames(Collection<String> addedNames) {
+    Set<String> allNames = new TreeSet<>(idsByName.keySet());
+    allNames.addAll(addedNames);
+    checkCount(allNames.size());
+    configuration.writeChannels(allNames);
+    addedNames.forEach(this::indexName);
+  }
+
+  public synchronized void removeChannel(String name) {
+    Set<String> allNames = new TreeSet<>(idsByName.keySet());
+    if (allNames.remove(name)) {
+      setPriority(name, FetchPriority.NORMAL);
+      configuration.writeChannels(allNames);
+      idsByName.remove(name);
+      namesById.remove(ChannelId.fromName(name));
+      setSinceMillis(name, 0);
+    }
+  }
+
+  /** Like {@link #resolveName(String)}, but throws unless the channel is followed. */
+  public String resolveFollowedName(String name) {
+    String resolvedName = resolveName(name);
+    checkFollowed(resolvedName);
+    return resolvedName;
+  }
+
+  /** Throws {@link BalticException} unless {@code name} is followed. */
+  public void checkFollowed(String name) {
+    if (!idsByName.containsKey(name)) {
+      throw createNotFollowedException(name);
+    }
+  }
+
+  public static BalticException createNotFollowedException(String name) {
+    return new BalticException(
+        BalticException.Reason.NOT_FOLLOWED, "channel '" + name + "' is not followed");
+  }
+
+  private static void checkCount(int channelCount) {
+    if (channelCount > BalticNode.MAX_CHANNEL_COUNT) {
+      throw new BalticException(
+          BalticException.Reason.TOO_MANY_CHANNELS,
+          "a device follows at most "
+              + BalticNode.MAX_CHANNEL_COUNT
+              + " channels, got "
+              + channelCount);
+    }
+  }
+}

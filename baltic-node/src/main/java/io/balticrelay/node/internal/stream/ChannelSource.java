@@ -1,0 +1,126 @@
+package io.balticrelay.node.internal.stream;
+
+import io.balticrelay.node.Cursor;
+import io.balticrelay.node.Message;
+import io.balticrelay.store.ChannelReader;
+import io.balticrelay.store.PrunedOffsetException;
+import io.balticrelay.store.record.Arrival;
+import io.balticrelay.store.record.StoredMessage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** One subscription's view of a channel's stream. */
+final class ChannelSource implements MessageSource {
+  private final String name;
+  private final Supplier<ChannelReader> readerSupplier;
+  private final MessageFactory messageFactory;
+  private final ServedOffsets servedOffsets;
+  private final Consumer<ChannelReader> startCheck;
+  private final StreamStart streamStart;
+
+  /** The offset that has passed the start check, or -1. Its cursor may lack a prefix hash. */
+  private long startOffset = -1;
+
+  /** The prefix hash at that offset, unless it was pruned. */
+  private @Nullable Integer startHash;
+
+  /**
+   * For a reader from offset 0, the last offset at its first read. It skips leading gaps to there.
+   */
+  private long historyEnd;
+
+  /** {@code startCheck} runs before each read, until it has passed once. */
+  ChannelSource(
+      String name,
+      Supplier<ChannelReader> readerSupplier,
+      MessageFactory messageFactory,
+      ServedOffsets servedOffsets,
+      Consumer<ChannelReader> startCheck,
+      StreamStart streamStart) {
+    this.streamStart = streamStart;
+    this.name = name;
+    this.readerSupplier = readerSupplier;
+    this.messageFactory = messageFactory;
+    this.servedOffsets = servedOffsets;
+    this.startCheck = startCheck;
+  }
+
+  /** A recovery can replace the log at any time, so this follows the read. */
+  private void requirePrefix(ChannelReader reader, Cursor cursor) {
+    Integer expectedHash =
+        cursor.offset() == startOffset && cursor.prefixHash() == 0
+            ? startHash
+            : Integer.valueOf(cursor.prefixHash());
+    if (expectedHash != null && !reader.hasPrefix(cursor.offset(), expectedHash)) {
+      throw MessageSource.createMismatchException(
+          "the stream up to offset " + cursor.offset() + " is not the one that was read");
+    }
+  }
+
+  /** Offset 0 stands for the oldest message that retention has kept. */
+  @Override
+  public Batch readBatch(
+      Cursor cursor, int maxCount, int maxPayloadBytes, boolean includesBackfill) {
+    ChannelReader reader = readerSupplier.get();
+    List<Message> messages = new ArrayList<>();
+    Cursor end = cursor;
+    boolean hadMore;
+    boolean isAtStart = cursor.offset() == 0 && streamStart.beginRead();
+    historyEnd = isAtStart ? reader.getMessageCount() : historyEnd;
+    try {
+      long afterOffset = Math.max(cursor.offset(), reader.getFloorOffset());
+      if (startOffset < 0) {
+        startCheck.accept(reader);
+        startHash = cursor.offset() == afterOffset ? reader.getPrefixHash(afterOffset) : null;
+        startOffset = cursor.offset();
+      }
+      hadMore = afterOffset < reader.getMessageCount();
+      List<StoredMessage> stored =
+          cursor.offset() == afterOffset
+              ? reader.read(afterOffset, maxCount, maxPayloadBytes)
+              : List.of();
+      requirePrefix(reader, cursor);
+      boolean isGapNext = cursor.offset() == afterOffset;
+      if (stored.isEmpty() && hadMore && reader.isGap(afterOffset + 1)) {
+        afterOffset = reader.findGapEnd(afterOffset + 1);
+      }
+      if (afterOffset > cursor.offset()) {
+        Cursor resumeCursor = new Cursor(afterOffset, reader.getPrefixHash(afterOffset));
+        boolean isOldLeadingGap =
+            isGapNext && afterOffset <= historyEnd && reader.isLeadingGap(afterOffset);
+        if (!isAtStart && !isOldLeadingGap) {
+          throw MessageSource.createPrunedException(cursor, resumeCursor);
+        }
+        return new Batch(messages, resumeCursor, Remainder.AVAILABLE);
+      }
+      if (!stored.isEmpty()
+          && reader.followsUnmarkedGap(stored.get(0))
+          && !cursor.isGapMarked()
+          && !(historyEnd > 0 && afterOffset == reader.getFloorOffset())) {
+        throw MessageSource.createPrunedException(
+            cursor, new Cursor(afterOffset, reader.getPrefixHash(afterOffset)).markGap());
+      }
+      servedOffsets.recordMessages(name, stored);
+      for (StoredMessage message : stored) {
+        Cursor next = new Cursor(message.offset(), message.prefixHash());
+        if ((includesBackfill || message.arrival() != Arrival.BACKFILL)
+            && !messageFactory.addMessage(messages, name, message, next, false)) {
+          return new Batch(messages, end, Remainder.NONE);
+        }
+        end = next;
+      }
+    } catch (PrunedOffsetException e) {
+      return new Batch(List.of(), cursor, Remainder.AVAILABLE); // The floor has just moved.
+    }
+    if (end.offset() == cursor.offset()) {
+      return new Batch(messages, cursor, hadMore ? Remainder.DAMAGED : Remainder.NONE);
+    }
+    return new Batch(
+        messages,
+        end,
+        end.offset() < reader.getMessageCount() ? Remainder.AVAILABLE : Remainder.NONE);
+  }
+}

@@ -1,0 +1,309 @@
+package io.balticrelay.node.internal.stream;
+
+import io.balticrelay.protocol.delivery.StreamEntry;
+import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.identity.Identifiers;
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.wire.WireReader;
+import io.balticrelay.protocol.wire.WireWriter;
+import io.balticrelay.store.file.DurableFiles;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.zip.CRC32;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The files of the device stream: its order, as fixed-size records in segments, and a checkpoint of
+ * the merge. Records are numbered from 1. Not thread-safe.
+ */
+public final class DeviceStreamIndex implements Closeable {
+  static final int SEGMENT_RECORD_COUNT = 65_536;
+  private static final int RECORD_BYTES = 40;
+  private static final int MAX_RECENT_COUNT = 1024;
+  private static final String SEGMENT_SUFFIX = ".order";
+
+  private final Path directory;
+  private final DeviceStreamFiles orderFiles;
+  private long firstSegmentIndex;
+  private long recordCount;
+
+  /** The last records, from which readers at the end of the stream are served. */
+  private final List<IndexRecord> recentRecords = new ArrayList<>();
+
+  /** The last segment, if it has been appended to. */
+  private @Nullable RandomAccessFile activeFile;
+
+  /** Opens or creates {@code directory}. The last records may be torn. */
+  public DeviceStreamIndex(Path directory, DeviceStreamFiles orderFiles) throws IOException {
+    this.directory = directory;
+    this.orderFiles = orderFiles;
+    if (!Files.isDirectory(directory)) {
+      Files.createDirectory(directory);
+    }
+    TreeSet<Long> indexes = new TreeSet<>();
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(directory)) {
+      for (Path file : files) {
+        String name = file.getFileName().toString();
+        if (name.matches("[0-9a-f]{16}" + Pattern.quote(SEGMENT_SUFFIX))) {
+          indexes.add(Identifiers.parseHex(name.replace(SEGMENT_SUFFIX, "")));
+        }
+      }
+    }
+    if (!indexes.isEmpty()) {
+      firstSegmentIndex = indexes.first();
+      recordCount =
+          indexes.last() * SEGMENT_RECORD_COUNT
+              + Files.size(getSegmentPath(indexes.last())) / RECORD_BYTES;
+      // A failed or interrupted append can leave records that no sync has covered.
+      DurableFiles.syncFile(getSegmentPath(indexes.last()));
+    }
+  }
+
+  /** Returns the number of the last deleted record, or 0. */
+  long getFloor() {
+    return firstSegmentIndex * SEGMENT_RECORD_COUNT;
+  }
+
+  long getRecordCount() {
+    return recordCount;
+  }
+
+  /** Reads records after number {@code after}, up to a segment's end or a damaged record. */
+  List<IndexRecord> readRecords(long after, int maxCount) throws IOException {
+    long recentIndex = after - (recordCount - recentRecords.size());
+    if (recentIndex >= 0 && after <= recordCount) {
+      int end = (int) Math.min(recentRecords.size(), recentIndex + maxCount);
+      return new ArrayList<>(recentRecords.subList((int) recentIndex, end));
+    }
+    int start = (int) (after % SEGMENT_RECORD_COUNT);
+    Path path = getSegmentPath(after / SEGMENT_RECORD_COUNT);
+    int count = (int) Math.min(maxCount, DurableFiles.readFileBytes(path) / RECORD_BYTES - start);
+    List<IndexRecord> records = new ArrayList<>();
+    if (count > 0) {
+      byte[] bytes = orderFiles.readBytes(path, (long) start * RECORD_BYTES, count * RECORD_BYTES);
+      for (int offset = 0;
+          offset < bytes.length && hasValidChecksum(bytes, offset, RECORD_BYTES);
+          offset += RECORD_BYTES) {
+        records.add(IndexRecord.readFrom(ByteBuffer.wrap(bytes, offset, RECORD_BYTES)));
+      }
+    }
+    return records;
+  }
+
+  /** Appends {@code records} durably. */
+  void appendRecords(List<IndexRecord> records) throws IOException {
+    for (int doneCount = 0; doneCount < records.size(); ) {
+      int start = (int) (recordCount % SEGMENT_RECORD_COUNT);
+      int count = Math.min(records.size() - doneCount, SEGMENT_RECORD_COUNT - start);
+      byte[] bytes = new byte[count * RECORD_BYTES];
+      for (int offset = 0; offset < bytes.length; offset += RECORD_BYTES) {
+        records.get(doneCount++).writeTo(ByteBuffer.wrap(bytes, offset, RECORD_BYTES));
+        writeChecksum(bytes, offset, RECORD_BYTES);
+      }
+      if (start == 0) {
+        close();
+        DurableFiles.replaceFile(getSegmentPath(recordCount / SEGMENT_RECORD_COUNT), bytes);
+      } else {
+        RandomAccessFile file = openActiveFile();
+        file.seek((long) start * RECORD_BYTES);
+        file.write(bytes);
+        // Unlike the mode "rwd", this also empties the drive's cache on macOS.
+        file.getChannel().force(false);
+      }
+      recordCount += count;
+      recentRecords.addAll(records.subList(doneCount - count, doneCount));
+    }
+    if (recentRecords.size() > MAX_RECENT_COUNT) {
+      recentRecords.subList(0, recentRecords.size() - MAX_RECENT_COUNT / 2).clear();
+    }
+  }
+
+  private RandomAccessFile openActiveFile() throws IOException {
+    if (activeFile == null) {
+      activeFile =
+          new RandomAccessFile(getSegmentPath(recordCount / SEGMENT_RECORD_COUNT).toFile(), "rw");
+    }
+    return activeFile;
+  }
+
+  /** Releases the open file. A later append opens it again. */
+  @Override
+  public void close() {
+    try {
+      if (activeFile != null) {
+        activeFile.close();
+      }
+    } catch (IOException expected) {
+      // Every write has been synced, or has already failed.
+    }
+    activeFile = null;
+  }
+
+  /** Deletes the records after number {@code count}, the last ones first. */
+  void truncateRecords(long count) throws IOException {
+    close();
+    recentRecords.clear();
+    for (long index = recordCount / SEGMENT_RECORD_COUNT;
+        index * SEGMENT_RECORD_COUNT >= count;
+        index--) {
+      Files.deleteIfExists(getSegmentPath(index));
+      Files.deleteIfExists(getHashesPath(index));
+      firstSegmentIndex = Math.min(firstSegmentIndex, index);
+    }
+    if (count % SEGMENT_RECORD_COUNT != 0) {
+      try (RandomAccessFile file =
+          new RandomAccessFile(getSegmentPath(count / SEGMENT_RECORD_COUNT).toFile(), "rw")) {
+        file.setLength(count % SEGMENT_RECORD_COUNT * RECORD_BYTES);
+        file.getChannel().force(false);
+      }
+    }
+    recordCount = count;
+  }
+
+  /** Returns the end of the leading sealed segments whose records are all pruned. */
+  long findPrunedFloor(Predicate<IndexRecord> isPruned) throws IOException {
+    long floor = getFloor();
+    while (floor + SEGMENT_RECORD_COUNT < recordCount
+        && readRecords(floor, 1).stream().anyMatch(isPruned)
+        && readRecords(floor, SEGMENT_RECORD_COUNT).stream().filter(isPruned).count()
+            == SEGMENT_RECORD_COUNT) {
+      floor += SEGMENT_RECORD_COUNT;
+    }
+    return floor;
+  }
+
+  /** Returns the stream hash of the deleted record {@code number}, or null if it is unknown. */
+  @Nullable Integer readPrunedHash(long number) throws IOException {
+    Path path = getHashesPath((number - 1) / SEGMENT_RECORD_COUNT);
+    long position = (number - 1) % SEGMENT_RECORD_COUNT * Integer.BYTES;
+    if (DurableFiles.readFileBytes(path) < position + Integer.BYTES) {
+      return null;
+    }
+    return ByteBuffer.wrap(orderFiles.readBytes(path, position, Integer.BYTES)).getInt();
+  }
+
+  /** Keeps only the stream hashes of those records, by which cursors are checked. */
+  void deleteSegmentsBefore(long floor) throws IOException {
+    for (; getFloor() < floor; firstSegmentIndex++) {
+      List<IndexRecord> records = readRecords(getFloor(), SEGMENT_RECORD_COUNT);
+      ByteBuffer hashes = ByteBuffer.allocate(records.size() * Integer.BYTES);
+      records.forEach(record -> hashes.putInt(record.streamHash()));
+      DurableFiles.replaceFile(getHashesPath(firstSegmentIndex), hashes.array());
+      Files.deleteIfExists(getSegmentPath(firstSegmentIndex));
+    }
+  }
+
+  /** Returns the checkpoint, or null if it is missing or damaged. */
+  @Nullable WireReader readCheckpoint() throws IOException {
+    byte[] bytes = orderFiles.readFile(getCheckpointPath());
+    return bytes.length > Integer.BYTES && hasValidChecksum(bytes, 0, bytes.length)
+        ? new WireReader(ByteBuffer.wrap(bytes))
+        : null;
+  }
+
+  void writeCheckpoint(Consumer<WireWriter> encoder) {
+    byte[] bytes = WireWriter.encodeValue(encoder.andThen(writer -> writer.writeInt(0)));
+    writeChecksum(bytes, 0, bytes.length);
+    DurableFiles.replaceFile(getCheckpointPath(), bytes);
+  }
+
+  /** Durably empties the checkpoint. */
+  void discardCheckpoint() {
+    DurableFiles.replaceFile(getCheckpointPath(), new byte[0]);
+  }
+
+  private Path getCheckpointPath() {
+    return directory.resolve("checkpoint");
+  }
+
+  private Path getSegmentPath(long index) {
+    return directory.resolve(Identifiers.formatHex(index) + SEGMENT_SUFFIX);
+  }
+
+  private Path getHashesPath(long index) {
+    return directory.resolve(Identifiers.formatHex(index) + ".hashes");
+  }
+
+  private static void writeChecksum(byte[] bytes, int offset, int length) {
+    ByteBuffer.wrap(bytes)
+        .putInt(offset + length - Integer.BYTES, computeChecksum(bytes, offset, length));
+  }
+
+  private static boolean hasValidChecksum(byte[] bytes, int offset, int length) {
+    return ByteBuffer.wrap(bytes).getInt(offset + length - Integer.BYTES)
+        == computeChecksum(bytes, offset, length);
+  }
+
+  /** {@code length} includes the trailing checksum. */
+  private static int computeChecksum(byte[] bytes, int offset, int length) {
+    CRC32 checksum = new CRC32();
+    checksum.update(bytes, offset, length - Integer.BYTES);
+    return (int) checksum.getValue();
+  }
+
+  /**
+   * One message of the device stream, or a gap.
+   *
+   * @param payloadBytes {@link StreamEntry#GAP} for a gap
+   * @param channelHash the prefix hash of the channel's stream at {@code offset}
+   * @param streamHash the prefix hash of the device stream at this record
+   * @param flags stored in the high bits of {@code payloadBytes}; a gap has none
+   */
+  record IndexRecord(
+      ChannelId channel,
+      long offset,
+      MemberId author,
+      int payloadBytes,
+      int channelHash,
+      int streamHash,
+      int flags) {
+    /** Marks a result of {@link OvertakenMessages}. */
+    static final int OVERTAKEN_FLAG = 1 << 30;
+
+    /** Marks an overtaken message at which readers that skip it are told of a gap. */
+    static final int REPORTED_FLAG = 1 << 29;
+
+    static IndexRecord fromEntry(StreamEntry entry, int flags, int previousStreamHash) {
+      long hash = Identifiers.mixBits(entry.channel().value() + entry.offset());
+      hash = Identifiers.mixBits(hash + ((long) entry.tag() << Integer.SIZE) + entry.prefixHash());
+      return new IndexRecord(
+          entry.channel(),
+          entry.offset(),
+          entry.author(),
+          entry.payloadBytes(),
+          entry.prefixHash(),
+          previousStreamHash + (int) hash,
+          flags);
+    }
+
+    boolean isGap() {
+      return payloadBytes == StreamEntry.GAP;
+    }
+
+    static IndexRecord readFrom(ByteBuffer source) {
+      ChannelId channel = new ChannelId(source.getLong());
+      long offset = source.getLong();
+      MemberId author = new MemberId(source.getLong());
+      int sizeWord = source.getInt();
+      int flags = sizeWord < 0 ? 0 : sizeWord & (OVERTAKEN_FLAG | REPORTED_FLAG);
+      return new IndexRecord(
+          channel, offset, author, sizeWord ^ flags, source.getInt(), source.getInt(), flags);
+    }
+
+    void writeTo(ByteBuffer target) {
+      target.putLong(channel.value()).putLong(offset).putLong(author.value());
+      target.putInt(payloadBytes | flags).putInt(channelHash).putInt(streamHash);
+    }
+  }
+}

@@ -1,0 +1,224 @@
+package io.balticrelay.node.internal.stream;
+
+import io.balticrelay.node.History;
+import io.balticrelay.node.HistoryQuery;
+import io.balticrelay.node.Message;
+import io.balticrelay.node.MessageId;
+import io.balticrelay.node.internal.state.NodeServices;
+import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.message.ConversationPosition;
+import io.balticrelay.protocol.message.MessageRange;
+import io.balticrelay.protocol.message.Post;
+import io.balticrelay.protocol.message.VerifiedRange;
+import io.balticrelay.protocol.messaging.Messaging;
+import io.balticrelay.protocol.port.StoreException;
+import io.balticrelay.store.ChannelReader;
+import io.balticrelay.store.log.HistoryPage;
+import io.balticrelay.store.record.Arrival;
+import io.balticrelay.store.record.StoredMessage;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Merges a page of the store's history with the protocol's preview. */
+public final class HistoryReader {
+  private final NodeServices services;
+  private final MessageFactory messageFactory;
+
+  public HistoryReader(NodeServices services, MessageFactory messageFactory) {
+    this.services = services;
+    this.messageFactory = messageFactory;
+  }
+
+  /** Reads the protocol before the disk, so that a page has all that its state claims. */
+  public CompletableFuture<History> readHistory(String name, HistoryQuery query) {
+    ChannelId channel = ChannelId.fromName(name);
+    Messaging messaging = services.getProtocol().getMessaging();
+    return services
+        .calls()
+        .supplyResult(
+            services.createLogGate(name),
+            () -> {
+              services.followedChannels().checkFollowed(name);
+              boolean isCaughtUp = messaging.getChannelStatus(channel).isCaughtUp();
+              List<VerifiedRange> preview =
+                  query.includesPreview() ? List.copyOf(messaging.getPreview(channel)) : List.of();
+              return new ProtocolSnapshot(preview, isCaughtUp);
+            })
+        .thenCompose(snapshot -> readPageAfterRebuild(name, query, snapshot));
+  }
+
+  /** Reads once more after the rebuild, if the first read finds the index damaged. */
+  private CompletableFuture<History> readPageAfterRebuild(
+      String name, HistoryQuery query, ProtocolSnapshot snapshot) {
+    return services
+        .diskReads()
+        .submitRead(() -> tryReadPage(name, query, snapshot))
+        .thenCompose(
+            page ->
+                page.isPresent()
+                    ? CompletableFuture.completedFuture(page.get())
+                    : services
+                        .calls()
+                        .supplyResult(
+                            task -> services.store().awaitRecovery(ChannelId.fromName(name), task),
+                            () -> snapshot)
+                        .thenCompose(
+                            unused ->
+                                services
+                                    .diskReads()
+                                    .submitRead(() -> readPage(name, query, snapshot))));
+  }
+
+  private Optional<History> tryReadPage(
+      String name, HistoryQuery query, ProtocolSnapshot snapshot) {
+    try {
+      return Optional.of(readPage(name, query, snapshot));
+    } catch (StoreException e) {
+      if (!ChannelReader.isIndexDamage(e)) {
+        throw e;
+      }
+      return Optional.empty();
+    }
+  }
+
+  /** Messages that cannot be decrypted do not count, so a page is full or the last one. */
+  private History readPage(String name, HistoryQuery query, ProtocolSnapshot snapshot) {
+    List<Message> messages = new ArrayList<>();
+    boolean isComplete = snapshot.isCaughtUp();
+    long payloadBytes = 0;
+    StoredMessage last = null;
+    HistoryQuery scan = query;
+    while (true) {
+      HistoryPage page = readStoredPage(name, scan, snapshot.preview());
+      isComplete &= !page.hasDamage();
+      boolean hasOmission = false;
+      for (StoredMessage message : page.messages()) {
+        int messageCount = messages.size();
+        int messageBytes = message.payload().remaining();
+        if (messageCount == query.getLimit()
+            || (messageCount > 0 && payloadBytes + messageBytes > query.getMaxPayloadBytes())) {
+          return new History(messages, formatPosition(last), isComplete);
+        }
+        isComplete &= messageFactory.addMessage(messages, name, message);
+        hasOmission |= messages.size() == messageCount;
+        payloadBytes += messages.size() == messageCount ? 0 : messageBytes;
+        last = message;
+      }
+      String next = getNextPosition(page) == null ? null : formatPosition(last);
+      if (next == null || !hasOmission) {
+        return new History(messages, next, isComplete);
+      }
+      scan =
+          query
+              .withBefore(next)
+              .withLimit(HistoryQuery.MAX_LIMIT)
+              .withMaxPayloadBytes(HistoryQuery.MAX_PAYLOAD_BYTES);
+    }
+  }
+
+  private static @Nullable String formatPosition(@Nullable StoredMessage message) {
+    return message == null ? null : message.getConversationPosition().toString();
+  }
+
+  private HistoryPage readStoredPage(String name, HistoryQuery query, List<VerifiedRange> preview) {
+    // Read first, so that the page omits no message that is appended between the two reads.
+    Set<MessageId> storedIds =
+        preview.isEmpty()
+            ? Set.of()
+            : services.diskReads().runRead(() -> findStoredIds(name, preview));
+    HistoryPage page =
+        services
+            .diskReads()
+            .runRead(
+                () ->
+                    services
+                        .store()
+                        .getReader(ChannelId.fromName(name))
+                        .readHistory(
+                            query.getBefore(), query.getLimit(), query.getMaxPayloadBytes()));
+    return preview.isEmpty() ? page : mergePreview(page, preview, storedIds, query);
+  }
+
+  private Set<MessageId> findStoredIds(String name, List<VerifiedRange> preview) {
+    ChannelReader reader = services.store().getReader(ChannelId.fromName(name));
+    Set<MessageId> storedIds = new HashSet<>();
+    for (VerifiedRange verified : preview) {
+      for (Post post : verified.range().posts()) {
+        if (reader.hasPost(verified.range().author(), post.id())) {
+          storedIds.add(new MessageId(verified.range().author(), post.id()));
+        }
+      }
+    }
+    return storedIds;
+  }
+
+  /**
+   * Returns the page with the previewed messages that belong to it, which have offset 0. A post
+   * that was signed on several branches is previewed at its earliest copy, unless {@code storedIds}
+   * or the page has it.
+   */
+  public static HistoryPage mergePreview(
+      HistoryPage page, List<VerifiedRange> preview, Set<MessageId> storedIds, HistoryQuery query) {
+    NavigableMap<ConversationPosition, StoredMessage> candidates = new TreeMap<>();
+    for (VerifiedRange verified : preview) {
+      MessageRange range = verified.range();
+      for (int index = 0; index < range.posts().size(); index++) {
+        Post post = range.posts().get(index);
+        StoredMessage message =
+            new StoredMessage(
+                0,
+                range.author(),
+                range.firstSequence() + index,
+                post.id(),
+                post.header(),
+                ByteBuffer.wrap(post.copyPayload()),
+                verified.hashes().get(index).getShortHash(),
+                0,
+                Arrival.IN_ORDER);
+        candidates.put(message.getConversationPosition(), message);
+      }
+    }
+    Set<MessageId> knownIds = new HashSet<>(storedIds);
+    page.messages()
+        .forEach(message -> knownIds.add(new MessageId(message.author(), message.postId())));
+    candidates
+        .values()
+        .removeIf(message -> !knownIds.add(new MessageId(message.author(), message.postId())));
+    if (query.getBefore() != null) {
+      candidates.tailMap(query.getBefore(), true).clear();
+    }
+    ConversationPosition next = getNextPosition(page);
+    if (next != null) {
+      candidates.headMap(next, false).clear();
+    }
+    page.messages().forEach(message -> candidates.put(message.getConversationPosition(), message));
+    List<StoredMessage> messages = new ArrayList<>();
+    long payloadBytes = 0;
+    for (StoredMessage message : candidates.descendingMap().values()) {
+      payloadBytes += message.payload().remaining();
+      if (messages.size() == query.getLimit()
+          || (payloadBytes > query.getMaxPayloadBytes() && !messages.isEmpty())) {
+        return new HistoryPage(messages, true, page.hasDamage());
+      }
+      messages.add(message);
+    }
+    return new HistoryPage(messages, page.hasMore(), page.hasDamage());
+  }
+
+  private static @Nullable ConversationPosition getNextPosition(HistoryPage page) {
+    List<StoredMessage> messages = page.messages();
+    return page.hasMore() && !messages.isEmpty()
+        ? messages.get(messages.size() - 1).getConversationPosition()
+        : null;
+  }
+
+  private record ProtocolSnapshot(List<VerifiedRange> preview, boolean isCaughtUp) {}
+}

@@ -1,0 +1,54 @@
+package io.balticrelay.node.internal.stream;
+
+import io.balticrelay.node.BalticException;
+import io.balticrelay.node.BalticException.Reason;
+import io.balticrelay.node.Cursor;
+import io.balticrelay.node.Message;
+import io.balticrelay.node.Subscription;
+import java.util.List;
+
+/** The stream behind a {@link Subscription}. Reads block on the disk. */
+interface MessageSource {
+  /**
+   * Reads after {@code cursor}. The first message may exceed {@code maxPayloadBytes}.
+   *
+   * @param includesBackfill see {@link Subscription#setBackfill}
+   * @throws BalticException if {@code cursor} is no position in the stream
+   */
+  Batch readBatch(Cursor cursor, int maxCount, int maxPayloadBytes, boolean includesBackfill);
+
+  static BalticException createMismatchException(String cause) {
+    return new BalticException(
+        Reason.OFFSET_MISMATCH,
+        cause + "; read again from offset 0 and skip the processed messages by channel and id");
+  }
+
+  static BalticException createPrunedException(Cursor cursor, Cursor resumeCursor) {
+    return new BalticException(
+        Reason.PRUNED,
+        "retention has removed messages after offset "
+            + cursor.offset()
+            + "; resume from cursor "
+            + resumeCursor,
+        resumeCursor);
+  }
+
+  /**
+   * The result of a read.
+   *
+   * @param end the cursor of the next read
+   */
+  record Batch(List<Message> messages, Cursor end, Remainder remainder) {}
+
+  /** What follows a batch. */
+  enum Remainder {
+    /** Another read makes progress. */
+    AVAILABLE,
+    NONE,
+    /** Unknown until the log is open with an intact index, which a delivery reports. */
+    OPENING,
+
+    /** A damaged message, which a peer must supply again, or a log that has failed to open. */
+    DAMAGED
+  }
+}

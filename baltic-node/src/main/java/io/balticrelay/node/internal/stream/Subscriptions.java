@@ -1,0 +1,248 @@
+package io.balticrelay.node.internal.stream;
+
+import io.balticrelay.node.BalticException;
+import io.balticrelay.node.Cursor;
+import io.balticrelay.node.MessageId;
+import io.balticrelay.node.internal.execution.ApplicationFutures;
+import io.balticrelay.node.internal.execution.DiskReads;
+import io.balticrelay.node.internal.execution.ProtocolCalls;
+import io.balticrelay.node.internal.state.FollowedChannels;
+import io.balticrelay.node.internal.state.IncompleteChannels;
+import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.port.StoreException;
+import io.balticrelay.store.ChannelReader;
+import io.balticrelay.store.DiskStore;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** A node's open subscriptions. Thread-safe. */
+public final class Subscriptions {
+  private final DiskStore store;
+  private final DiskReads diskReads;
+  private final ApplicationFutures futures;
+  private final FollowedChannels followedChannels;
+  private final DeviceStream deviceStream;
+  private final MessageFactory messageFactory;
+  private final ServedOffsets servedOffsets;
+  private final Map<ChannelId, Set<DefaultSubscription>> byChannel = new ConcurrentHashMap<>();
+  private final Set<DefaultSubscription> deviceSubscriptions = ConcurrentHashMap.newKeySet();
+  private final AtomicBoolean isMergeScheduled = new AtomicBoolean();
+  private final IncompleteChannels incompleteChannels;
+  private final LongSupplier wallClock;
+  private volatile boolean isClosed;
+
+  public Subscriptions(
+      DiskStore store,
+      DiskReads diskReads,
+      ApplicationFutures futures,
+      FollowedChannels followedChannels,
+      DeviceStream deviceStream,
+      MessageFactory messageFactory,
+      ServedOffsets servedOffsets,
+      IncompleteChannels incompleteChannels,
+      LongSupplier wallClock) {
+    this.incompleteChannels = incompleteChannels;
+    this.wallClock = wallClock;
+    this.servedOffsets = servedOffsets;
+    this.store = store;
+    this.diskReads = diskReads;
+    this.futures = futures;
+    this.followedChannels = followedChannels;
+    this.deviceStream = deviceStream;
+    this.messageFactory = messageFactory;
+  }
+
+  public DefaultSubscription subscribeAll(Cursor cursor) {
+    checkOffset(cursor.offset());
+    StreamStart start =
+        new StreamStart(
+            () ->
+                followedChannels.getNames().keySet().stream()
+                    .anyMatch(incompleteChannels::isCaughtUp),
+            wallClock);
+    return openSubscription(null, deviceStream.createSource(start), cursor);
+  }
+
+  /** Opens a subscription for a reader that was served {@code afterId} at {@code afterOffset}. */
+  public DefaultSubscription resumeAfterMessage(
+      String channelName, long afterOffset, MessageId afterId) {
+    checkOffset(afterOffset);
+    String name = followedChannels.resolveFollowedName(channelName);
+    return resumeSubscription(
+        channelName,
+        afterOffset,
+        reader ->
+            reader.hasMessage(afterOffset, afterId.author(), afterId.postId())
+                && servedOffsets.isPrefixUnchanged(name, reader, afterOffset, afterId));
+  }
+
+  /**
+   * Opens a subscription whose reads fail unless the store holds {@code afterOffset} now and {@code
+   * isExpectedPrefix} accepts it. That test may read the disk, and runs before the first read.
+   */
+  public DefaultSubscription resumeSubscription(
+      String channelName, long afterOffset, Predicate<ChannelReader> isExpectedPrefix) {
+    // A plain offset cannot resume after a gap that has none, so that gap must not stop its reader.
+    return resumeSubscription(channelName, new Cursor(afterOffset, 0).markGap(), isExpectedPrefix);
+  }
+
+  public DefaultSubscription resumeSubscription(
+      String channelName, Cursor start, Predicate<ChannelReader> isExpectedPrefix) {
+    long afterOffset = start.offset();
+    checkOffset(afterOffset);
+    String name = followedChannels.resolveFollowedName(channelName);
+    ChannelId channel = ChannelId.fromName(name);
+    // Compared now, because catch-up may pass afterOffset before the first read.
+    long knownOffset = isClosed || afterOffset == 0 ? afterOffset : findLastOffset(channel);
+    Consumer<ChannelReader> startCheck =
+        reader -> {
+          long lastOffset = knownOffset < 0 ? reader.getInitialMessageCount() : knownOffset;
+          if (afterOffset > lastOffset) {
+            throw MessageSource.createMismatchException(
+                "offset " + afterOffset + " is beyond the last offset " + lastOffset);
+          }
+          if (!isExpectedPrefix.test(reader)) {
+            throw MessageSource.createMismatchException(
+                "the stream up to offset " + afterOffset + " is not the one that was read");
+          }
+        };
+    return openSubscription(
+        channel,
+        new ChannelSource(
+            name,
+            () -> store.getReader(channel),
+            messageFactory,
+            servedOffsets,
+            startCheck,
+            new StreamStart(() -> incompleteChannels.isCaughtUp(channel), wallClock)),
+        start);
+  }
+
+  /** Returns -1 while the log is not open because its index is being rebuilt. */
+  private long findLastOffset(ChannelId channel) {
+    ChannelReader reader = store.getReader(channel);
+    return store.isRebuilding(channel) ? -1 : reader.getMessageCount();
+  }
+
+  public CompletableFuture<Void> awaitMessageCount(String name, long messageCount) {
+    checkOffset(messageCount);
+    ChannelId channel = ChannelId.fromName(followedChannels.resolveFollowedName(name));
+    CompletableFuture<Void> reached = new CompletableFuture<>();
+    MessageSource counter =
+        (cursor, maxCount, maxPayloadBytes, includesBackfill) -> {
+          if (store.getReader(channel).getMessageCount() >= messageCount) {
+            reached.complete(null);
+          }
+          return new MessageSource.Batch(List.of(), cursor, MessageSource.Remainder.NONE);
+        };
+    DefaultSubscription subscription = openSubscription(channel, counter, Cursor.START);
+    CompletableFuture<Void> result =
+        subscription.readNext(Cursor.START).runAfterEither(reached, () -> {});
+    // The caller's timeout or cancellation closes the subscription too.
+    CompletableFuture<?> unused = result.whenComplete((value, failure) -> subscription.close());
+    return result;
+  }
+
+  private static void checkOffset(long offset) {
+    if (offset < 0) {
+      throw new IllegalArgumentException("an offset must not be negative, got " + offset);
+    }
+  }
+
+  /** {@code channel} is null for the device stream. */
+  private DefaultSubscription openSubscription(
+      @Nullable ChannelId channel, MessageSource source, Cursor start) {
+    Set<DefaultSubscription> subscriptions =
+        channel == null
+            ? deviceSubscriptions
+            : byChannel.computeIfAbsent(channel, key -> ConcurrentHashMap.newKeySet());
+    DefaultSubscription subscription =
+        new DefaultSubscription(
+            (cursor, maxCount, maxPayloadBytes, includesBackfill) ->
+                readBatch(channel, source, cursor, maxCount, maxPayloadBytes, includesBackfill),
+            start,
+            diskReads.getExecutor(),
+            futures,
+            subscriptions::remove);
+    subscriptions.add(subscription);
+    if (isClosed) {
+      subscription.closeWithReason(ProtocolCalls.createClosedException());
+    }
+    return subscription;
+  }
+
+  private MessageSource.Batch readBatch(
+      @Nullable ChannelId channel,
+      MessageSource source,
+      Cursor cursor,
+      int maxCount,
+      int maxPayloadBytes,
+      boolean includesBackfill) {
+    try {
+      return diskReads.runRead(
+          () -> source.readBatch(cursor, maxCount, maxPayloadBytes, includesBackfill));
+    } catch (StoreException e) {
+      if (!ChannelReader.isIndexDamage(e)) {
+        throw e;
+      }
+      Set<ChannelId> channels =
+          channel == null ? followedChannels.getNames().keySet() : Set.of(channel);
+      return new MessageSource.Batch(
+          List.of(),
+          cursor,
+          channels.stream().anyMatch(store::hasOpeningFailed)
+              ? MessageSource.Remainder.DAMAGED
+              : MessageSource.Remainder.OPENING);
+    }
+  }
+
+  /** Reports a change of the channel's messages, floors, releases or options. Never blocks. */
+  public void onChannelChanged(ChannelId channel) {
+    byChannel.getOrDefault(channel, Set.of()).forEach(DefaultSubscription::onDelivery);
+    deviceStream.invalidateChannel(channel);
+    deviceSubscriptions.forEach(DefaultSubscription::onDelivery);
+  }
+
+  public CompletableFuture<Void> releaseHeldMessages(@Nullable MemberId author) {
+    return diskReads.submitTask(
+        () -> {
+          deviceStream.releaseMessages(author);
+          deviceSubscriptions.forEach(DefaultSubscription::onDelivery);
+        });
+  }
+
+  /** Updates the counts of held messages in the background, if they may be stale. */
+  public void refreshHeldCounts() {
+    if (deviceStream.mayHoldMessages() && isMergeScheduled.compareAndSet(false, true)) {
+      CompletableFuture<?> unused =
+          diskReads
+              .submitTask(deviceStream::refreshHeldCounts)
+              .whenComplete((result, failure) -> isMergeScheduled.set(false));
+    }
+  }
+
+  public void terminateChannel(ChannelId channel, BalticException reason) {
+    Set<DefaultSubscription> subscriptions = byChannel.remove(channel);
+    if (subscriptions != null) {
+      subscriptions.forEach(subscription -> subscription.closeWithReason(reason));
+    }
+  }
+
+  public void close() {
+    isClosed = true;
+    servedOffsets.close();
+    BalticException reason = ProtocolCalls.createClosedException();
+    byChannel.keySet().forEach(channel -> terminateChannel(channel, reason));
+    deviceSubscriptions.forEach(subscription -> subscription.closeWithReason(reason));
+    deviceStream.close();
+  }
+}
