@@ -51,7 +51,9 @@ public final class WorkloadCommand {
 
     @Parameters(
         paramLabel = "NAME",
-        description = "steady, churn30, overnight, hubs, faults, phases or field.")
+        description =
+            "steady, churn30, overnight, hubs, faults, phases, field, morning, morning-faults,"
+                + " morning-satellite or scarce-relays.")
     String name;
 
     @Option(names = "--devices", required = true, paramLabel = "N", description = "At least 20.")
@@ -63,7 +65,7 @@ public final class WorkloadCommand {
     @Option(
         names = "--duration-s",
         paramLabel = "D",
-        description = "Scales the times of the faults too. Without it, 600 to 900.")
+        description = "Scales the times of the faults too. Without it, 240 to 900.")
     @Nullable Double durationSeconds;
 
     @Option(

@@ -8,9 +8,7 @@ import io.balticrelay.testbed.workload.Device;
 import io.balticrelay.testbed.workload.DeviceState;
 import io.balticrelay.testbed.workload.Interval;
 import io.balticrelay.testbed.workload.Micros;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.function.IntToDoubleFunction;
@@ -28,7 +26,6 @@ final class CapacityModel {
   private final MergedRecord run;
   private final Backlogs backlogs;
   private final HolderAvailability availability;
-  private final Map<Integer, Double> liveBytesPerSecondByChannel = new HashMap<>();
 
   CapacityModel(MergedRecord run, Backlogs backlogs, HolderAvailability availability) {
     this.run = run;
@@ -136,7 +133,7 @@ final class CapacityModel {
               computeBacklogDemand(member, competition, each -> each == channel, seconds);
           return demand == 0
               ? 0
-              : demand + Limits.LIVE_TRAFFIC_FACTOR * getChannelBytesPerSecond(channel);
+              : demand + Limits.LIVE_TRAFFIC_FACTOR * run.getLiveBytesPerSecond(channel);
         };
     SharedUplinks uplinks = new SharedUplinks(getDemand.applyAsDouble(device));
     for (int other : run.getFollowers(channel)) {
@@ -186,20 +183,7 @@ final class CapacityModel {
   }
 
   private double getLiveBytesPerSecond(DeviceState state) {
-    return state.channels().stream().mapToDouble(this::getChannelBytesPerSecond).sum();
-  }
-
-  private double getChannelBytesPerSecond(int channel) {
-    return liveBytesPerSecondByChannel.computeIfAbsent(
-        channel,
-        unused -> {
-          ChannelMessages messages = run.workload.getMessages(channel);
-          long bytes =
-              IntStream.range(messages.getHistoryCount(), messages.getCount())
-                  .mapToLong(messages::getSize)
-                  .sum();
-          return bytes / Micros.toSeconds(run.workload.getDurationMicros());
-        });
+    return state.channels().stream().mapToDouble(run::getLiveBytesPerSecond).sum();
   }
 
   /**

@@ -18,10 +18,12 @@ final class CatchUpMeter {
 
   private final MergedRecord run;
   private final Backlogs backlogs;
+  private final TransferFloors floors;
 
   CatchUpMeter(MergedRecord run, Backlogs backlogs) {
     this.run = run;
     this.backlogs = backlogs;
+    floors = new TransferFloors(run, backlogs);
   }
 
   List<CatchUp> measureReturns() {
@@ -79,6 +81,7 @@ final class CatchUpMeter {
         online.getLengthMicros(),
         missingBytes,
         Micros.fromSeconds(missingBytes / state.link().getDownBytesPerSecond()),
+        floors.computeFloorMicros(device.device(), start),
         processStartMicros,
         findFirstDelay(device.links().stream().mapToLong(DeviceRecord.Link::upMicros), online),
         findFirstDelay(sessions.stream().mapToLong(Session::firstMessageMicros), online),

@@ -9,7 +9,9 @@ import io.balticrelay.testbed.workload.Micros;
 import io.balticrelay.testbed.workload.Workload;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** The records of all shards, indexed for the checks. */
 final class MergedRecord {
   final Workload workload;
+  private final Map<Integer, Double> liveBytesPerSecondByChannel = new HashMap<>();
   final ShardSummary summary;
   final Set<Integer> faultyDevices;
   final List<InjectedFaults.Damage> damages;
@@ -141,5 +144,19 @@ final class MergedRecord {
 
   private int getPostIndex(int channel, int index) {
     return index - workload.getMessages(channel).getHistoryCount();
+  }
+
+  /** Returns the mean rate of the payload bytes that are posted to {@code channel} in the run. */
+  double getLiveBytesPerSecond(int channel) {
+    return liveBytesPerSecondByChannel.computeIfAbsent(
+        channel,
+        unused -> {
+          ChannelMessages messages = workload.getMessages(channel);
+          long bytes =
+              IntStream.range(messages.getHistoryCount(), messages.getCount())
+                  .mapToLong(messages::getSize)
+                  .sum();
+          return bytes / Micros.toSeconds(workload.getDurationMicros());
+        });
   }
 }

@@ -39,6 +39,8 @@ public record RunResult(
    * @param absenceMicros since the end of the device's last session; NEVER with an empty store
    * @param onlineMicros until the device left or the run ended
    * @param transferBoundMicros the missing payload bytes divided by the downlink
+   * @param floorMicros the same with headers, loss, live traffic, compression and a site's shared
+   *     link
    */
   public record CatchUp(
       int device,
@@ -47,6 +49,7 @@ public record RunResult(
       long onlineMicros,
       long missingBytes,
       long transferBoundMicros,
+      long floorMicros,
       long processStartMicros,
       long firstLinkMicros,
       long firstMessageMicros,
@@ -54,6 +57,11 @@ public record RunResult(
       long durationMicros) {
     public boolean isFinished() {
       return durationMicros != Micros.NEVER;
+    }
+
+    /** Returns the wait beyond the floor; of an unfinished return, until its device left. */
+    public long getOverheadMicros() {
+      return Math.max(0, (isFinished() ? durationMicros : onlineMicros) - floorMicros);
     }
 
     public long getExcessMicros() {

@@ -34,6 +34,9 @@ final class CatchUpSection {
         "catch_up_excess_s",
         Measures.formatWithCurve(collectValues(catchUps, CatchUp::getExcessMicros), SECONDS));
     node.set(
+        "catch_up_overhead_s",
+        Measures.formatWithCurve(collectValues(catchUps, CatchUp::getOverheadMicros), SECONDS));
+    node.set(
         "recent_ready_s",
         Measures.formatWithCurve(collectValues(catchUps, CatchUp::recentReadyMicros), SECONDS));
     node.put(
@@ -60,10 +63,7 @@ final class CatchUpSection {
         catchUp -> classifyAbsence(catchUp) + "/" + natName.apply(catchUp));
     ArrayNode slowest = node.putArray("slowest_catch_ups");
     catchUps.stream()
-        .sorted(
-            Comparator.comparingLong(CatchUp::getExcessMicros)
-                .thenComparingLong(CatchUp::onlineMicros)
-                .reversed())
+        .sorted(Comparator.comparingLong(CatchUp::getOverheadMicros).reversed())
         .limit(SLOWEST_COUNT)
         .forEach(
             catchUp ->
@@ -78,7 +78,8 @@ final class CatchUpSection {
                     .put("first_link_s", toSeconds(catchUp.firstLinkMicros()))
                     .put("first_message_s", toSeconds(catchUp.firstMessageMicros()))
                     .put("catch_up_s", toSeconds(catchUp.durationMicros()))
-                    .put("excess_s", toSeconds(catchUp.getExcessMicros())));
+                    .put("excess_s", toSeconds(catchUp.getExcessMicros()))
+                    .put("overhead_s", toSeconds(catchUp.getOverheadMicros())));
   }
 
   private static void putGroups(

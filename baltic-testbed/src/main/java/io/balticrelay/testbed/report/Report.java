@@ -18,6 +18,7 @@ public final class Report {
   static final List<String> MAIN_MEASURES =
       List.of(
           "catch_up_excess_s",
+          "catch_up_overhead_s",
           "catch_up_s",
           "recent_ready_s",
           "live_delivery_ms",

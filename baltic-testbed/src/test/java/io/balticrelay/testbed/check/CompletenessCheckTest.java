@@ -46,10 +46,23 @@ class CompletenessCheckTest {
     assertFindings(report);
     assertThat(report.at("/catch_up_s/max").asDouble()).isEqualTo(2);
     assertThat(report.at("/catch_up_excess_s/max").asDouble()).isCloseTo(2 - 1.01, within(0.001));
+    // 101 messages with their headers are 108,154 IP bytes.
+    assertThat(report.at("/catch_up_overhead_s/max").asDouble())
+        .isCloseTo(2 - 1.082, within(0.001));
     assertThat(report.at("/live_delivery_ms/count").asLong()).isEqualTo(4);
     assertThat(report.at("/live_delivery_ms/p50").asDouble()).isEqualTo(200);
     assertThat(report.at("/save_ms/max").asDouble()).isEqualTo(100);
     assertThat(report.at("/isolation_s/max").asDouble()).isEqualTo(1);
+  }
+
+  @Test
+  void countsAnUnfinishedReturnInTheOverhead() {
+    ScriptedRun run = new ScriptedRun(addPostAndReturn(ScriptedRun.createBuilder()).build());
+    run.deliveryRule = (device, index, time) -> device == 5 ? Micros.NEVER : time;
+    JsonNode report = run.createReport();
+    assertThat(report.at("/catch_up_excess_s/count").asLong()).isZero();
+    assertThat(report.at("/catch_up_overhead_s/max").asDouble())
+        .isCloseTo(180 - 1.082, within(0.001));
   }
 
   @Test

@@ -67,6 +67,10 @@ final class Population {
       return deviceClass == DeviceClass.PHONE;
     }
 
+    boolean isPublic() {
+      return natType == NatType.PUBLIC;
+    }
+
     boolean isOnlineAtStart() {
       return sessionStartSeconds <= 0;
     }

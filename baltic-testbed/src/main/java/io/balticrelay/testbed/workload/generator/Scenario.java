@@ -55,7 +55,35 @@ public enum Scenario {
    * are Pareto from 100 B to 60 KB, with a mean of 1 KB. Sessions last 20 s to 10 minutes, and 80%
    * end in {@code suspend}. An absence lasts five times its session, and one in 20 eight hours.
    */
-  FIELD(600);
+  FIELD(600),
+
+  /**
+   * On the links of {@code field}, 30% of the fleet returns after eight hours, from 10 to 70 s,
+   * while half of the online devices leave. Each device follows one channel of 4 posts/s, and a
+   * common one of 0.5. Phones return in crews of 2 to 10, and a third of the crews share a LAN and
+   * a link of 30 to 300 Mbit/s. The times do not scale.
+   */
+  MORNING(300),
+
+  /**
+   * {@code morning}, with sizes up to 64 KB. A fifth of the arriving phones have empty stores. At
+   * 50 s a third of the online public members are killed, and half of the cellular links fail for
+   * 10 to 40 s.
+   */
+  MORNING_FAULTS(300),
+
+  /**
+   * {@code morning}, in which each site has a satellite link: 25 to 100 / 3 Mbit/s, 300 ms and 0.5%
+   * loss.
+   */
+  MORNING_SATELLITE(300),
+
+  /**
+   * The sessions of {@code steady} on the links of {@code field}, with 0.3% public and 45%
+   * symmetric devices, and as many hubs as public ones. Of those two groups, a third drop to 0.5
+   * Mbit/s upstream at 40 s, and a sixth pause from 80 to 140 s. The times do not scale.
+   */
+  SCARCE_RELAYS(240);
 
   final double defaultSeconds;
 
@@ -73,6 +101,6 @@ public enum Scenario {
   }
 
   public String getName() {
-    return name().toLowerCase(Locale.ROOT);
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
   }
 }

@@ -50,18 +50,18 @@ public final class WorkloadGenerator {
   /** Generates the {@link Scenario} {@code name}. */
   public static Workload generateWorkload(String name, GeneratorOptions options) {
     Scenario scenario = Scenario.fromName(name);
-    if (scenario == Scenario.FIELD) {
-      return new FieldWorkload(options).buildWorkload();
-    }
-    WorkloadGenerator generator = new WorkloadGenerator(scenario, options);
-    generator.planScenario();
-    return generator.buildWorkload();
+    return switch (scenario) {
+      case FIELD -> new FieldWorkload(options).buildWorkload();
+      case MORNING, MORNING_FAULTS, MORNING_SATELLITE ->
+          new MorningWorkload(scenario, options).buildWorkload();
+      case SCARCE_RELAYS -> new ScarceRelaysWorkload(options).buildWorkload();
+      default -> new WorkloadGenerator(scenario, options).buildWorkload();
+    };
   }
 
   private void planScenario() {
     addPhase("steady", 0);
     switch (scenario) {
-      case STEADY, FIELD -> {}
       case CHURN30 -> {
         addFault("churn30", 240, faults -> faults.startChurn(scaleTime(60)));
         addPhase("recovery", 330);
@@ -86,6 +86,7 @@ public final class WorkloadGenerator {
         addFault("partition", 560, faults -> faults.startPartition(scaleTime(60)));
         addPhase("recovery", 620);
       }
+      default -> {}
     }
   }
 
@@ -178,6 +179,7 @@ public final class WorkloadGenerator {
   }
 
   private Workload buildWorkload() {
+    planScenario();
     long duration = Micros.fromSeconds(scaleTime(scenario.defaultSeconds));
     List<Phase> phases =
         steps.size() == 1 ? Phase.SINGLE : steps.stream().map(Step::phase).toList();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.balticrelay.protocol.identity.DeviceClass;
 import io.balticrelay.protocol.overlay.NatType;
+import io.balticrelay.testbed.workload.AccessLink;
 import io.balticrelay.testbed.workload.ChannelMessages;
 import io.balticrelay.testbed.workload.Device;
 import io.balticrelay.testbed.workload.Event;
@@ -90,6 +91,43 @@ class WorkloadGeneratorTest {
             device ->
                 !workload.getTimeline(device.index()).getState(301 * Micros.SECOND).isOnline())
         .hasSize(3);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"MORNING", "MORNING_FAULTS", "MORNING_SATELLITE"})
+  void morningReturns30PercentOfTheFleet(Scenario scenario) {
+    Workload workload =
+        WorkloadGenerator.generateWorkload(scenario.getName(), GeneratorOptions.of(600, 1));
+    List<Device> returning =
+        workload.getDevices().stream().filter(device -> device.syncedUntilMicros() < 0).toList();
+    assertThat(returning).hasSize(180).noneMatch(Device::isOnline);
+    assertThat(
+            returning.stream().anyMatch(device -> device.syncedUntilMicros() == Device.EMPTY_STORE))
+        .isEqualTo(scenario == Scenario.MORNING_FAULTS);
+    assertThat(returning)
+        .filteredOn(device -> device.network().site() != null)
+        .hasSizeBetween(30, 100)
+        .allMatch(
+            device ->
+                device.link().delayMillis() == (scenario == Scenario.MORNING_SATELLITE ? 300 : 15));
+    assertThat(workload.getPublicDevices())
+        .hasSize(6)
+        .filteredOn(
+            device -> workload.getTimeline(device.index()).getState(71 * Micros.SECOND).isActive())
+        .hasSizeBetween(scenario == Scenario.MORNING_FAULTS ? 1 : 3, 3);
+  }
+
+  @Test
+  void scarceRelaysSlowsAThirdOfThePublicMembers() {
+    Workload workload =
+        WorkloadGenerator.generateWorkload("scarce-relays", GeneratorOptions.of(2_000, 1));
+    assertThat(workload.getDevices())
+        .filteredOn(device -> device.natType() == NatType.SYMMETRIC)
+        .hasSizeBetween(840, 960);
+    assertThat(workload.getPublicDevices())
+        .map(device -> workload.getTimeline(device.index()).getState(41 * Micros.SECOND).link())
+        .map(AccessLink::upMbitPerSecond)
+        .containsExactlyInAnyOrder(0.5, 0.5, 20.0, 20.0, 20.0, 20.0);
   }
 
   @Test
