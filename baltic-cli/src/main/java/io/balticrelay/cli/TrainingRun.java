@@ -13,7 +13,8 @@ import java.util.regex.Pattern;
 
 /**
  * Loads the classes that node processes and clients use. The launcher runs it once, records the
- * classes and makes its class-data sharing archive from them. See journal/process-start.md.
+ * classes and makes its class-data sharing archive from them. See
+ * journal/decisions/process-start.md.
  */
 public final class TrainingRun {
   private static final int TIMEOUT_SECONDS = 60;

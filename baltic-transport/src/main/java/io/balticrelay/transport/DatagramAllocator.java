@@ -6,7 +6,8 @@ import io.netty.buffer.Unpooled;
 
 /**
  * The buffers of UDP sockets. Netty's pool runs far more code for each buffer, which a new process
- * must compile, and which one that wakes for a packet finds in no cache (journal/transport-cpu.md).
+ * must compile, and which one that wakes for a packet finds in no cache
+ * (journal/decisions/transport-cpu.md).
  */
 final class DatagramAllocator extends AbstractByteBufAllocator {
   /** For a packet, a paced burst, and the largest datagram. */

@@ -95,8 +95,8 @@ public final class NodeRunCommand implements Callable<Integer> {
 
   /**
    * Parses a plainly valid {@code node run} without picocli, whose start-up would double the time
-   * to the first packet (journal/process-start.md). Returns null for anything else, including help
-   * and every mistake, which picocli then handles.
+   * to the first packet (journal/decisions/process-start.md). Returns null for anything else,
+   * including help and every mistake, which picocli then handles.
    */
   public static @Nullable NodeRunCommand parsePlainArguments(String[] arguments) {
     if (arguments.length < 2 || !arguments[0].equals("node") || !arguments[1].equals("run")) {

@@ -45,7 +45,10 @@ enum StreamFormat {
     return Unpooled.wrappedBuffer(encodeAscii(keepAlive));
   }
 
-  /** Uses all cores, because base64 limits one to 200 MB/s (journal/loopback-benchmarks.md). */
+  /**
+   * Uses all cores, because base64 limits one to 200 MB/s
+   * (journal/measurements/loopback-benchmarks.md).
+   */
   ByteBuf encodeMessages(ByteBufAllocator allocator, List<Message> messages) {
     List<ByteBuffer> parts = messages.parallelStream().map(this::encodeMessage).toList();
     ByteBuf buffer = allocator.buffer(parts.stream().mapToInt(ByteBuffer::remaining).sum());

@@ -17,7 +17,8 @@ import org.objectweb.asm.tree.MethodNode;
 /**
  * A build step that replaces the lambdas in a jar with ordinary classes, as Android's compiler
  * does. A node would otherwise link about 400 call sites through method handles at each start, even
- * with a class archive. See journal/process-start.md. It also applies {@link RecordDesugarer}.
+ * with a class archive. See journal/decisions/process-start.md. It also applies {@link
+ * RecordDesugarer}.
  */
 public final class LambdaDesugarer {
   private LambdaDesugarer() {}

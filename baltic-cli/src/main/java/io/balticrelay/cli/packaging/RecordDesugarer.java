@@ -17,7 +17,7 @@ import org.objectweb.asm.tree.MethodNode;
 /**
  * Replaces a record's implicit {@code equals} and {@code hashCode} with ordinary bytecode that has
  * the same results. The JVM would otherwise generate method handle classes at their first call, on
- * the protocol thread. See journal/real-catch-up.md.
+ * the protocol thread. See journal/decisions/real-catch-up.md.
  */
 final class RecordDesugarer {
   private static final Type OBJECTS = Type.getType(Objects.class);

@@ -105,7 +105,8 @@ public final class FleetCommand {
                 + " with --hosts.")
     private @Nullable Integer firstPort;
 
-    // A higher MTU saves the machines' CPU time (journal/link-emulation.md), but a network without
+    // A higher MTU saves the machines' CPU time (journal/decisions/link-emulation.md), but a
+    // network without
     // jumbo frames would fragment or drop the datagrams.
     @Option(
         names = "--mtu",

@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
 public final class EventDispatcher implements Membership.Listener, Messaging.Listener {
   /**
    * A preview arrives as dozens of ranges, and an application reads a page of history for each
-   * event. See journal/real-catch-up.md.
+   * event. See journal/decisions/real-catch-up.md.
    */
   private static final int PREVIEW_DELAY_MILLIS = 20;
 

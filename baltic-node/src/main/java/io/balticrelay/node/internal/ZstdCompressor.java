@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class ZstdCompressor implements RangeCompressor {
   /**
-   * Level 6 sends 7% fewer bytes than level 3, at 70 to 90 MB/s (journal/response-compression.md).
+   * Level 6 sends 7% fewer bytes than level 3, at 70 to 90 MB/s
+   * (journal/decisions/response-compression.md).
    */
   private static final int LEVEL = 6;
 

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * so that no saved message depends on a native library that may fail to load.
  */
 public final class DeflatedSegment implements SegmentFile {
-  /** Each random read inflates one chunk. journal/store-index.md compares sizes. */
+  /** Each random read inflates one chunk. journal/decisions/store-index.md compares sizes. */
   private static final int CHUNK_BYTES = 4 * 1024;
 
   private static final int SAMPLE_COUNT = 8;

@@ -11,7 +11,7 @@ import java.util.function.Consumer;
  * The format between two firewalls: a marker, a {@link Route}, then packets, each after its delay
  * and its length. The delay is the packet's time on the sender's access link, which the receiver
  * waits for. A burst to one recipient shares datagrams as far as the real network's MTU allows. The
- * format counts as no bytes (journal/link-emulation.md).
+ * format counts as no bytes (journal/decisions/link-emulation.md).
  */
 final class PacketBundler {
   /** No packet of the transport starts with this byte. */

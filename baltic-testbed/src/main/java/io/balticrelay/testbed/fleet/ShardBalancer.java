@@ -19,7 +19,7 @@ import java.util.List;
 final class ShardBalancer {
   private static final int PERIOD_COUNT = 48;
 
-  // Relative CPU use of a process; see journal/fleet-scale.md.
+  // Relative CPU use of a process; see journal/measurements/fleet-scale.md.
   private static final int OFFLINE_LOAD = 1;
   private static final int PHONE_LOAD = 2;
   private static final int LAPTOP_LOAD = 4;

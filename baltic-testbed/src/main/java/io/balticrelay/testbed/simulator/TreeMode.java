@@ -9,7 +9,7 @@ import io.balticrelay.protocol.channel.Channel;
  *
  * <p>The modes of the Plumtree paper are off by default. They need no root and no routes, and suit
  * one sender at a time, but overlapping broadcasts make them prune and graft without end. Turn them
- * on to reproduce the paper's experiments. See journal/broadcast-tree.md.
+ * on to reproduce the paper's experiments. See journal/decisions/broadcast-tree.md.
  */
 public enum TreeMode implements EagerPeerPolicy.Factory {
   ROOTED,

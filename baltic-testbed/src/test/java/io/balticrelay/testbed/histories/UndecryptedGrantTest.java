@@ -132,13 +132,16 @@ class UndecryptedGrantTest {
 
   /** A device without the log does not know of its grant, so it must not have the only one. */
   @Test
-  void lastRecipientWithoutLogWaits() throws IOException {
+  void newcomerReadsAfterTheLastRecipientWithoutLogHasRetired() throws IOException {
     Device device = new Device(world, world.devices.size());
     world.devices.add(device);
     device.bringOnline();
     world.runFor(SETTLE_MILLIS);
     addMember(device);
-    assertThatThrownBy(() -> addMember(newcomer)).isInstanceOf(BalticException.class);
+    assertThatThrownBy(() -> addMember(newcomer))
+        .isInstanceOfSatisfying(
+            BalticException.class,
+            e -> assertThat(e.getReason()).isEqualTo(BalticException.Reason.KEY_UNAVAILABLE));
     world.awaitResult(creator.getNode().addChannelMember(channel, newcomer.credential));
     removeMember(recipient);
     recipient = device;

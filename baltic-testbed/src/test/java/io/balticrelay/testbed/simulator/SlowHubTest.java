@@ -20,7 +20,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /**
- * Hubs whose access link falls far below their channels' traffic (journal/congested-members.md).
+ * Hubs whose access link falls far below their channels' traffic
+ * (journal/decisions/congested-members.md).
  */
 class SlowHubTest {
   private static final int CHANNEL_COUNT = 50;

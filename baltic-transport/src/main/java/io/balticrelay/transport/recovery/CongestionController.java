@@ -4,7 +4,7 @@ import io.balticrelay.transport.packet.Packet;
 
 /**
  * The pacing rate and the window of one path: BBR after draft-ietf-ccwg-bbr. Each deviation is
- * marked with the link that needs it, and journal/standard-bbr.md has its gain.
+ * marked with the link that needs it, and journal/decisions/standard-bbr.md has its gain.
  */
 final class CongestionController {
   /** Deviation: a post of 60 KB, and from eight sources a phone's downlink, take one round trip. */

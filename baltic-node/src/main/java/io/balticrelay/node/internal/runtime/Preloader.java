@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Initializes Netty, TLS and their native libraries on other cores while the calling thread reads
- * the identity and opens the store, once for each process. See journal/process-start.md.
+ * the identity and opens the store, once for each process. See journal/decisions/process-start.md.
  *
  * <pre>
  * caller:     identity ------------> event loops, store -> TLS context -> bind

@@ -152,7 +152,7 @@ class NetworkTest {
     assertThat(client.streamEvents).containsExactly("connected");
   }
 
-  /** Linux's CUBIC carries 0.43 to 0.48 Mbit/s on this link (journal/udp-or-tcp.md). */
+  /** Linux's CUBIC carries 0.43 to 0.48 Mbit/s on this link (journal/decisions/udp-or-tcp.md). */
   @ParameterizedTest
   @ValueSource(ints = {100, 1_496, 16_000})
   void lossyTcpHasTheRateOfAKernelAtAnyMessageSize(int messageBytes) {
