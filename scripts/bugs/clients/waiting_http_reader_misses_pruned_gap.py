@@ -7,7 +7,7 @@ Promise: B16, R7. docs/http-api.md: "A response ends where retention has removed
 Got: Both streams ended, and the repeated requests got 200 with the sequences 6 to 10. A reader that has had one message gets 410 `pruned`.
 Cause: MessageStream.sendFailure reports the gap only in a trailer, which fetch, java.net.http and http.client do not expose. A reader
     without a message has no cursor, so its next request is a new read from the start. Only TailCommand handles that case.
-Fix: Give such a reader a cursor that the next request can present, for example in a header of the response.
+Fix: The response's header `Baltic-Cursor` has a cursor that the next request can present.
 """
 
 from __future__ import annotations
@@ -37,6 +37,7 @@ def follow_stream(node: Node, path: str, events: list[int | str]) -> None:
             if response.status != 200:
                 events.append(json.load(response)["code"])
                 return
+            cursor = response.getheader("Baltic-Cursor", cursor)
             for message in map(json.loads, filter(bytes.strip, response)):
                 cursor = message["cursor"]
                 events.append(message["sequence"])

@@ -44,12 +44,17 @@ class PrunedStreamIT {
         assertThat(plainRead.body()).isEqualToIgnoringNewLines(lines);
         assertThat(plainRead.headers().firstValue("Baltic-Truncated")).hasValue("pruned");
 
+        String startCursor = plainRead.headers().firstValue("Baltic-Cursor").orElseThrow();
+        assertThat(client.sendRequest("GET", path + "?cursor=" + startCursor).body())
+            .isEqualTo(plainRead.body());
+
         HttpResponse<String> refusal = client.sendRequest("GET", path + "?cursor=" + cursor);
         JsonNode error = TestClient.parseJson(refusal.body());
         assertThat(refusal.statusCode()).isEqualTo(410);
         assertThat(error.path("code").asText()).isEqualTo("pruned");
 
-        assertThat(readRawResponse(directory.resolve("phone"), path))
+        assertThat(readRawResponse(directory.resolve("phone"), path, "")).endsWith("\r\n0\r\n\r\n");
+        assertThat(readRawResponse(directory.resolve("phone"), path, "TE: trailers\r\n"))
             .endsWith("0\r\nBaltic-Resume-Cursor: " + error.path("cursor").asText() + "\r\n\r\n");
 
         String name = path.contains(CHANNEL) ? "after" : "cursor";
@@ -57,6 +62,8 @@ class PrunedStreamIT {
             client.sendRequest("GET", path + "?" + name + "=" + error.get(name).asText());
         assertThat(TestClient.parseJson(rest.body()).path("sequence").asInt()).isEqualTo(11);
         assertThat(rest.headers().firstValue("Baltic-Truncated")).isEmpty();
+        assertThat(rest.headers().allValues("Baltic-Resume"))
+            .isEqualTo(name.equals("after") ? List.of("unverified") : List.of());
       }
 
       ProcessFleet.Result result = fleet.runCommand("tail", "--data", "phone", CHANNEL);
@@ -89,13 +96,16 @@ class PrunedStreamIT {
   }
 
   /** The JDK's clients do not expose trailers. */
-  private static String readRawResponse(Path dataDirectory, String path) throws IOException {
+  private static String readRawResponse(Path dataDirectory, String path, String headerLines)
+      throws IOException {
     InetSocketAddress address =
         Addresses.parse(Files.readString(dataDirectory.resolve("identity/api-address")).strip());
     String request =
         "GET "
             + path
-            + " HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\nAuthorization: Bearer "
+            + " HTTP/1.1\r\nHost: localhost\r\n"
+            + headerLines
+            + "Connection: close\r\nAuthorization: Bearer "
             + DeviceIdentity.readApiToken(dataDirectory)
             + "\r\n\r\n";
     try (Socket socket = new Socket(address.getAddress(), address.getPort())) {

@@ -20,8 +20,8 @@ public final class BalticException extends RuntimeException {
   }
 
   /**
-   * For {@link Reason#PRUNED}, returns the cursor that skips the removed messages and no others.
-   * Otherwise returns null.
+   * For {@link Reason#PRUNED} and {@link Reason#UNREADABLE}, returns the cursor that skips those
+   * messages and no others. Otherwise returns null.
    */
   public @Nullable Cursor getResumeCursor() {
     return resumeCursor;
@@ -57,6 +57,10 @@ public final class BalticException extends RuntimeException {
     DIGEST_ATTACHED,
     /** Retention has removed messages after the cursor. See {@link #getResumeCursor}. */
     PRUNED,
+    /**
+     * Posts from after this device's removal precede readable ones. See {@link #getResumeCursor}.
+     */
+    UNREADABLE,
     /** As far as this device knows, it is not a member of the private channel. */
     NOT_A_MEMBER,
     /** Another member administers the private channel. */

@@ -11,7 +11,7 @@ import io.balticrelay.protocol.identity.Identifiers;
  * @param prefixHash a hash of the set of messages up to {@code offset}
  * @param prunedCount in the device stream, the number of pruned messages when the reader last
  *     skipped some. It is not told of those again. In either stream, a high bit marks a reported
- *     gap that has no offset. Otherwise 0.
+ *     gap that has no offset, and another a reader that resumes at offset 0. Otherwise 0.
  */
 public record Cursor(long offset, int prefixHash, long prunedCount) {
   /** The position before the first message. */
@@ -19,6 +19,9 @@ public record Cursor(long offset, int prefixHash, long prunedCount) {
 
   /** In {@code prunedCount}: the reader has been told of the next gap, which has no offset. */
   private static final long GAP_MARK = 1L << 59;
+
+  /** In {@code prunedCount}: the reader has already read at offset 0, so it skips no gap. */
+  private static final long RESUME_MARK = 1L << 58;
 
   public Cursor(long offset, int prefixHash) {
     this(offset, prefixHash, 0);
@@ -41,6 +44,16 @@ public record Cursor(long offset, int prefixHash, long prunedCount) {
         parts.length == 3 ? Long.parseLong(parts[2]) : 0);
   }
 
+  /** For the library only: returns whether this stands for the oldest message that is kept. */
+  public boolean isStart() {
+    return offset == 0 && (prunedCount & RESUME_MARK) == 0;
+  }
+
+  /** For the library only: returns this position for a reader that must be told of every gap. */
+  public Cursor toResumeCursor() {
+    return isStart() ? new Cursor(0, 0, RESUME_MARK) : this;
+  }
+
   /** For the library only: returns this cursor, marked as lying before a reported gap. */
   public Cursor markGap() {
     return new Cursor(offset, prefixHash, prunedCount | GAP_MARK);
@@ -51,9 +64,9 @@ public record Cursor(long offset, int prefixHash, long prunedCount) {
     return (prunedCount & GAP_MARK) != 0;
   }
 
-  /** For the library only: returns {@link #prunedCount} without the mark of {@link #markGap}. */
+  /** For the library only: returns {@link #prunedCount} without its marks. */
   public long getUnmarkedCount() {
-    return prunedCount & ~GAP_MARK;
+    return prunedCount & ~(GAP_MARK | RESUME_MARK);
   }
 
   /** Returns a text of digits, letters and hyphens, for the application to persist. */

@@ -90,6 +90,7 @@ class PrunedGapTest {
       Subscription subscription =
           isDeviceStream ? node.subscribeAll(Cursor.START) : node.subscribe(CHANNEL, Cursor.START);
       assertThat(awaitResult(subscription.readAvailable())).isEmpty();
+      Cursor cursor = Cursor.parse(subscription.getResumeCursor().toString());
       clockOffsetMillis.set(TimeUnit.DAYS.toMillis(dayCount));
       FeedFloor floor =
           new FeedFloor(
@@ -102,6 +103,9 @@ class PrunedGapTest {
       awaitResult(engine.calls.runCall(() -> engine.store.syncWrites(channel, failure -> {})));
       TestDeployment.waitUntil(() -> engine.store.getReader(channel).getMessageCount() > 0);
 
+      Subscription resumed =
+          isDeviceStream ? node.subscribeAll(cursor) : node.subscribe(CHANNEL, cursor);
+      TestDeployment.assertRefused(resumed.readNext(), BalticException.Reason.PRUNED);
       if (dayCount == 0) {
         assertThat(awaitResult(subscription.readAvailable())).isEmpty();
       } else {

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -118,6 +119,66 @@ class FaultIsolationTest {
     assertThat(store.deliveryCount).isPositive();
     assertThat(store.protocolSyncCount).isZero();
     store.assertDelivered(feed);
+  }
+
+  @Test
+  void repeatsFailedOpeningForTaskThatHasJoinedIt() throws IOException {
+    Path intact = breakSegment();
+    List<Boolean> outcomes = new ArrayList<>();
+    store.store.prepareLog(CHANNEL, () -> outcomes.add(canOpenLog()));
+    store.protocolTaskListener =
+        () -> {
+          // The opening has failed, and its tasks have yet to run.
+          store.protocolTaskListener = () -> {};
+          restoreSegment(intact);
+          store.store.prepareLog(CHANNEL, () -> outcomes.add(canOpenLog()));
+        };
+
+    store.runTasks();
+
+    assertThat(outcomes).containsExactly(false, true);
+    assertThat(store.protocolSyncCount).isZero();
+  }
+
+  @Test
+  void keepsFailureOfAnOpeningFromOtherThreads() throws IOException {
+    Path intact = breakSegment();
+    List<Boolean> outcomes = new ArrayList<>();
+    store.store.prepareLog(
+        CHANNEL,
+        () -> {
+          restoreSegment(intact);
+          outcomes.add(canOpenLog());
+          outcomes.add(CompletableFuture.supplyAsync(this::canOpenLog).join());
+        });
+
+    store.runTasks();
+
+    assertThat(outcomes).containsExactly(false, true);
+  }
+
+  /** Restarts with a segment that cannot be opened, and returns the path of the intact file. */
+  private Path breakSegment() throws IOException {
+    store.appendSingly(feed.subList(0, 2));
+    store.close();
+    Path segment = TestStore.listFiles(store.directory, ".*segment").get(0);
+    Path intact = Files.move(segment, store.directory.resolve(segment.getFileName()));
+    Files.createSymbolicLink(segment, segment);
+    store.openStore();
+    return intact;
+  }
+
+  private void restoreSegment(Path intact) {
+    Path segment = store.getLogDirectory().resolve(intact.getFileName());
+    assertThat(intact.toFile().renameTo(segment.toFile())).isTrue();
+  }
+
+  private boolean canOpenLog() {
+    try {
+      return store.getLog().getMessageCount() == 2;
+    } catch (StoreException e) {
+      return false;
+    }
   }
 
   @Test

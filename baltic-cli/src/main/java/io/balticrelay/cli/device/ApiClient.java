@@ -130,10 +130,18 @@ final class ApiClient {
   }
 
   /** With {@code isRaw}, each JSON line is followed by its payload instead of containing it. */
-  InputStream openStream(String target, boolean isRaw) throws IOException {
+  StreamResponse openStream(String target, boolean isRaw) throws IOException {
     HttpURLConnection request = createRequest("GET", target);
     request.setRequestProperty("Accept", isRaw ? "application/vnd.baltic-relay.raw" : "*/*");
-    return openResponse(request);
+    return new StreamResponse(openResponse(request), request.getHeaderField("Baltic-Cursor"));
+  }
+
+  /** {@code startCursor} is null after a resume by offset. */
+  record StreamResponse(InputStream body, @Nullable String startCursor) implements AutoCloseable {
+    @Override
+    public void close() throws IOException {
+      body.close();
+    }
   }
 
   private HttpURLConnection createRequest(String method, String target) throws IOException {

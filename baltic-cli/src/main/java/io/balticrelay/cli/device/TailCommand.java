@@ -7,7 +7,6 @@ import java.io.BufferedOutputStream;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -83,8 +82,12 @@ public final class TailCommand implements Callable<Integer> {
     // Unlike System.out, this stream reports a closed pipe.
     try (OutputStream output =
             new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), BUFFER_BYTES);
-        InputStream stream = client.openStream(path + follows + position, !json.isEnabled)) {
-      LineReader input = new LineReader(stream);
+        ApiClient.StreamResponse response =
+            client.openStream(path + follows + position, !json.isEnabled)) {
+      if (response.startCursor() != null) {
+        position = ApiClient.formatParameter("cursor", response.startCursor());
+      }
+      LineReader input = new LineReader(response.body());
       for (byte[] line = readLine(input); line != null; line = readLine(input)) {
         lastLine = line.length > 0 ? line : lastLine;
         if (line.length > 0 && json.isEnabled) {
@@ -99,7 +102,7 @@ public final class TailCommand implements Callable<Integer> {
               message,
               input.readBytes(message.path("size").asInt()));
         }
-        if (!input.hasBufferedLine() && stream.available() == 0) {
+        if (!input.hasBufferedLine() && response.body().available() == 0) {
           output.flush();
         }
       }
@@ -114,13 +117,8 @@ public final class TailCommand implements Callable<Integer> {
       String lastCursor = ApiClient.MAPPER.readTree(lastLine).path("cursor").asText();
       position = ApiClient.formatParameter("cursor", lastCursor);
     }
-    // A stream ends normally at pruned messages, and only the next request is refused.
+    // A stream ends normally at a gap, and only the next request is refused.
     client.openStream(path + false + position, false).close();
-    if (follows && lastLine == null) {
-      // A new request from the start skips the gap.
-      throw new IOException(
-          "retention has removed messages since this read began; read again from the start");
-    }
     return ExitCodes.SUCCESS;
   }
 

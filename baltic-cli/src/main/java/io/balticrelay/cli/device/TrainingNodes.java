@@ -91,7 +91,7 @@ public final class TrainingNodes {
       String path = ApiClient.getChannelPath(CHANNEL) + "/messages";
       client.postPayload(path, new byte[1], "key", ApiClient.RESPONSE_TIMEOUT_MILLIS, error -> {});
       ApiClient.MAPPER.writeValueAsString(client.getStatus());
-      try (InputStream messages = client.openStream(path, false)) {
+      try (InputStream messages = client.openStream(path, false).body()) {
         messages.readAllBytes();
       }
     }

@@ -60,7 +60,7 @@ final class ApiException extends RuntimeException {
       case NOT_A_MEMBER, NOT_ADMINISTRATOR -> 403;
       case UNKNOWN_MESSAGE -> 404;
       case NOT_FOLLOWED, TOO_MANY_CHANNELS, OFFLINE, DIGEST_ATTACHED, KEY_UNAVAILABLE -> 409;
-      case OFFSET_MISMATCH, PRUNED -> 410;
+      case OFFSET_MISMATCH, PRUNED, UNREADABLE -> 410;
       case KEY_CONFLICT -> 422;
       case OVERLOADED -> 429;
       case UNREACHABLE -> 502;
@@ -82,7 +82,11 @@ final class ApiException extends RuntimeException {
     return error;
   }
 
-  /** Returns null unless messages have been pruned. */
+  String getCode() {
+    return code;
+  }
+
+  /** Returns null unless messages are pruned or unreadable. */
   @Nullable Cursor getResumeCursor() {
     return resumeCursor;
   }

@@ -93,6 +93,10 @@ final class Exchange {
     return getSingleValue("header " + name, headers.getAll(name));
   }
 
+  boolean acceptsTrailers() {
+    return headers.containsValue("te", "trailers", /* ignoreCase= */ true);
+  }
+
   Set<String> getParameterNames() {
     return target.parameters().keySet();
   }

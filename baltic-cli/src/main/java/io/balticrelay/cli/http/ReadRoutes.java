@@ -6,6 +6,7 @@ import io.balticrelay.node.HistoryQuery;
 import io.balticrelay.node.MessageId;
 import io.balticrelay.node.Subscription;
 import io.balticrelay.protocol.identity.MemberId;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -34,7 +35,7 @@ final class ReadRoutes {
                 exchange,
                 true,
                 () -> subscribeChannel(exchange, path.get(0)),
-                getFloorHeaders(path.get(0))));
+                getChannelHeaders(exchange, path.get(0))));
     router.addRoute(
         "GET",
         "/v1/messages?cursor&follow&backfill",
@@ -54,22 +55,26 @@ final class ReadRoutes {
         (exchange, path) -> sendHistory(exchange, path.get(0)));
   }
 
-  private CompletableFuture<Map<String, Long>> getFloorHeaders(String channel) {
+  private CompletableFuture<Map<String, Object>> getChannelHeaders(
+      Exchange exchange, String channel) {
+    Map<String, Object> headers = new HashMap<>();
+    if (getCursor(exchange) == null && exchange.getLongParameter("after", 0, Long.MAX_VALUE) > 0) {
+      headers.put(MessageStream.RESUME_HEADER, "unverified");
+    }
     return node.getHistoryFloor(channel)
         .thenApply(
-            floor ->
-                Map.of(
-                    "Baltic-Floor-Offset",
-                    floor.floorOffset(),
-                    "Baltic-Since",
-                    floor.sinceMillis()));
+            floor -> {
+              headers.put("Baltic-Floor-Offset", floor.floorOffset());
+              headers.put("Baltic-Since", floor.sinceMillis());
+              return headers;
+            });
   }
 
   private void streamMessages(
       Exchange exchange,
       boolean isChannelStream,
       Supplier<Subscription> subscriptionFactory,
-      CompletableFuture<Map<String, Long>> headers) {
+      CompletableFuture<Map<String, Object>> headers) {
     StreamFormat format = StreamFormat.fromAcceptHeader(exchange.getAcceptedTypes());
     boolean follows = exchange.getBooleanParameter("follow", format == StreamFormat.EVENTS);
     boolean includesBackfill = exchange.getBooleanParameter("backfill", false);

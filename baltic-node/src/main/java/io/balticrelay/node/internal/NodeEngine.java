@@ -28,6 +28,7 @@ import io.balticrelay.node.internal.stream.Releases;
 import io.balticrelay.node.internal.stream.ServedOffsets;
 import io.balticrelay.node.internal.stream.StoreStreams;
 import io.balticrelay.node.internal.stream.Subscriptions;
+import io.balticrelay.node.internal.stream.UnreadableMessages;
 import io.balticrelay.protocol.ProtocolNode;
 import io.balticrelay.protocol.channel.StatementSet;
 import io.balticrelay.protocol.identity.ChannelId;
@@ -257,6 +258,7 @@ public final class NodeEngine implements PrivacyHost {
             messageFactory,
             servedOffsets,
             incompleteChannels,
+            new UnreadableMessages(privateChannels),
             scheduler::getWallTimeMillis);
     contactResolver =
         new ContactResolver(

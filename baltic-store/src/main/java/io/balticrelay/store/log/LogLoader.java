@@ -41,13 +41,18 @@ public final class LogLoader {
   /** Guarded by {@link #lock}. */
   private final Set<ChannelId> loadingChannels = new HashSet<>();
 
-  /** The failures of background openings, while their tasks run. */
-  private final Map<ChannelId, StoreException> failures = new ConcurrentHashMap<>();
+  /**
+   * The failures of background openings, while their tasks run. They keep those tasks from opening
+   * the log on the protocol thread. Another thread makes its own attempt.
+   */
+  private final Map<ChannelId, Failure> failures = new ConcurrentHashMap<>();
 
   /** Confined to the protocol thread. */
   private final Map<ChannelId, Queue<Runnable>> waitingTasks = new HashMap<>();
 
   private volatile boolean isClosed;
+
+  private record Failure(StoreException exception, Thread taskThread) {}
 
   /** Adds each log that it opens to {@code logs}. */
   public LogLoader(StoreContext context, Map<ChannelId, DiskChannelLog> logs) {
@@ -83,7 +88,7 @@ public final class LogLoader {
     if (earlierTasks != null) {
       earlierTasks.add(task);
       if (logs.containsKey(channel)) {
-        runTasks(channel, earlierTasks, null);
+        runTasks(channel, earlierTasks, Integer.MAX_VALUE, null);
       }
     } else if (logs.containsKey(channel) || Files.notExists(getPath(channel))) {
       task.run();
@@ -91,18 +96,24 @@ public final class LogLoader {
       Queue<Runnable> tasks = new ArrayDeque<>();
       tasks.add(task);
       waitingTasks.put(channel, tasks);
-      context
-          .committer()
-          .runInBackground(
-              () -> {
-                try {
-                  awaitLog(channel);
-                  return () -> runTasks(channel, tasks, null);
-                } catch (StoreException e) {
-                  return () -> runTasks(channel, tasks, e);
-                }
-              });
+      startOpening(channel, tasks);
     }
+  }
+
+  /** A failure reaches only the tasks that wait now, since its cause may end before a later one. */
+  private void startOpening(ChannelId channel, Queue<Runnable> tasks) {
+    int taskCount = tasks.size();
+    context
+        .committer()
+        .runInBackground(
+            () -> {
+              try {
+                awaitLog(channel);
+                return () -> runTasks(channel, tasks, Integer.MAX_VALUE, null);
+              } catch (StoreException e) {
+                return () -> runTasks(channel, tasks, taskCount, e);
+              }
+            });
   }
 
   /** Aborts the openings, and waits for them, because they write files. */
@@ -118,22 +129,28 @@ public final class LogLoader {
     }
   }
 
+  /** Runs the first {@code taskCount} tasks, and starts another opening for the rest. */
   private void runTasks(
-      ChannelId channel, Queue<Runnable> tasks, @Nullable StoreException failure) {
+      ChannelId channel, Queue<Runnable> tasks, int taskCount, @Nullable StoreException failure) {
     if (failure != null) {
-      failures.put(channel, failure);
+      failures.put(channel, new Failure(failure, Thread.currentThread()));
     }
+    int startedCount = 0;
     try {
-      while (!tasks.isEmpty()) {
+      while (startedCount < taskCount && !tasks.isEmpty()) {
+        startedCount++;
         tasks.remove().run();
       }
     } finally {
       failures.remove(channel);
+      int remainingCount = taskCount - startedCount;
       if (tasks.isEmpty()) {
         waitingTasks.remove(channel, tasks);
+      } else if (remainingCount == 0) {
+        startOpening(channel, tasks);
       } else {
         // A task that throws must not block those behind it.
-        context.committer().scheduleTask(() -> runTasks(channel, tasks, failure));
+        context.committer().scheduleTask(() -> runTasks(channel, tasks, remainingCount, failure));
       }
     }
   }
@@ -168,9 +185,9 @@ public final class LogLoader {
   }
 
   private void beginLoading(ChannelId channel, boolean awaitsRebuild) {
-    StoreException failure = failures.get(channel);
-    if (failure != null) {
-      throw failure;
+    Failure failure = failures.get(channel);
+    if (failure != null && failure.taskThread().equals(Thread.currentThread())) {
+      throw failure.exception();
     }
     lock.lock();
     try {

@@ -2,6 +2,7 @@ package io.balticrelay.testbed.histories;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.balticrelay.node.BalticException;
 import io.balticrelay.node.BalticNode;
@@ -128,7 +129,26 @@ class PrivateKeyDurabilityTest extends PrivateChannelFixture {
     world.awaitResult(creator.getNode().removeChannelMember(channel, member.id));
     world.runFor(SETTLE_MILLIS);
 
-    assertThat(readTexts(member)).doesNotContain("first");
+    assertThat(readTextsAcrossRefusals(member)).doesNotContain("first");
+  }
+
+  /** Reads to the end of the stream, and resumes after each run of unreadable posts. */
+  private List<String> readTextsAcrossRefusals(Device reader) {
+    List<Message> messages = new ArrayList<>();
+    Cursor cursor = Cursor.START;
+    while (true) {
+      try (Subscription stream = reader.getNode().subscribe(channel, cursor)) {
+        List<Message> batch = world.awaitResult(stream.readAvailable());
+        if (batch.isEmpty()) {
+          return decodeTexts(messages);
+        }
+        messages.addAll(batch);
+        cursor = stream.getCursor();
+      } catch (BalticException e) {
+        assertThat(e.getReason()).isEqualTo(BalticException.Reason.UNREADABLE);
+        cursor = e.getResumeCursor();
+      }
+    }
   }
 
   @ParameterizedTest
@@ -531,11 +551,28 @@ class PrivateKeyDurabilityTest extends PrivateChannelFixture {
   }
 
   @Test
-  @ExpectedFailure("a channel's stream waits at a post that a new addition would make readable")
   void removedMembersChannelStreamHasEachReadablePost() {
     storeUnreadablePostBeforeAReadableOne();
 
-    assertThat(readTexts(member)).containsExactlyInAnyOrder("creator-1", "newcomer-1");
+    List<Message> messages = new ArrayList<>();
+    BalticException refusal;
+    try (Subscription stream = member.getNode().subscribe(channel, Cursor.START)) {
+      messages.addAll(world.awaitResult(stream.readAvailable()));
+      refusal =
+          catchThrowableOfType(
+              BalticException.class, () -> world.awaitResult(stream.readAvailable()));
+    }
+    assertThat(refusal)
+        .extracting(BalticException::getReason)
+        .isEqualTo(BalticException.Reason.UNREADABLE);
+    try (Subscription stream = member.getNode().subscribe(channel, refusal.getResumeCursor())) {
+      messages.addAll(world.awaitResult(stream.readAvailable()));
+      assertThat(world.awaitResult(stream.readAvailable())).isEmpty();
+    }
+    assertThat(decodeTexts(messages)).containsExactlyInAnyOrder("creator-1", "newcomer-1");
+
+    addMember(member);
+    assertThat(readTexts(member)).hasSize(4);
   }
 
   @Test

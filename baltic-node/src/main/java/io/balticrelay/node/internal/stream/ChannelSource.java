@@ -20,6 +20,7 @@ final class ChannelSource implements MessageSource {
   private final ServedOffsets servedOffsets;
   private final Consumer<ChannelReader> startCheck;
   private final StreamStart streamStart;
+  private final UnreadableMessages unreadableMessages;
 
   /** The offset that has passed the start check, or -1. Its cursor may lack a prefix hash. */
   private long startOffset = -1;
@@ -39,7 +40,9 @@ final class ChannelSource implements MessageSource {
       MessageFactory messageFactory,
       ServedOffsets servedOffsets,
       Consumer<ChannelReader> startCheck,
-      StreamStart streamStart) {
+      StreamStart streamStart,
+      UnreadableMessages unreadableMessages) {
+    this.unreadableMessages = unreadableMessages;
     this.streamStart = streamStart;
     this.name = name;
     this.readerSupplier = readerSupplier;
@@ -68,7 +71,7 @@ final class ChannelSource implements MessageSource {
     List<Message> messages = new ArrayList<>();
     Cursor end = cursor;
     boolean hadMore;
-    boolean isAtStart = cursor.offset() == 0 && streamStart.beginRead();
+    boolean isAtStart = cursor.isStart() && streamStart.beginRead();
     historyEnd = isAtStart ? reader.getMessageCount() : historyEnd;
     try {
       long afterOffset = Math.max(cursor.offset(), reader.getFloorOffset());
@@ -108,6 +111,9 @@ final class ChannelSource implements MessageSource {
         Cursor next = new Cursor(message.offset(), message.prefixHash());
         if ((includesBackfill || message.arrival() != Arrival.BACKFILL)
             && !messageFactory.addMessage(messages, name, message, next, false)) {
+          if (messages.isEmpty()) {
+            unreadableMessages.checkMessage(name, reader, message);
+          }
           return new Batch(messages, end, Remainder.NONE);
         }
         end = next;

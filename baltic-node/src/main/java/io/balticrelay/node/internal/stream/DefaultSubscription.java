@@ -69,6 +69,11 @@ final class DefaultSubscription extends Subscription {
   }
 
   @Override
+  public synchronized Cursor getResumeCursor() {
+    return scanEnd.toResumeCursor();
+  }
+
+  @Override
   public CompletableFuture<List<Message>> readNext(Cursor after) {
     return requestBatch(after, false);
   }

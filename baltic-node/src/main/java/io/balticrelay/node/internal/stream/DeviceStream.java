@@ -78,7 +78,7 @@ public final class DeviceStream {
       state.includesBackfill = includesBackfill;
       try {
         Selection selection = useLog((log, names) -> selectRecords(log, names, cursor, maxCount));
-        state.isAtStart = (state.isAtStart || cursor.offset() == 0) && streamStart.beginRead();
+        state.isAtStart = (state.isAtStart || cursor.isStart()) && streamStart.beginRead();
         if (state.isAtStart) {
           state.startPrunedCount = countPrunedMessages(selection);
           state.historyEnds = streams.getLastOffsets(selection.names().keySet());
@@ -160,6 +160,9 @@ public final class DeviceStream {
       DeviceStreamLog log, Map<ChannelId, String> names, Cursor cursor, int maxCount)
       throws IOException {
     DeviceStreamIndex index = log.getIndex();
+    if (cursor.offset() == 0 && !cursor.isStart() && index.getFloor() > 0) {
+      throw MessageSource.createPrunedException(cursor, Cursor.START);
+    }
     boolean hasSkipped =
         (cursor.offset() > 0 || cursor.prefixHash() != 0) && checkCursor(log, cursor);
     Remainder remainder = Remainder.AVAILABLE;

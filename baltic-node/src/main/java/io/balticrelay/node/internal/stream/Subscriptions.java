@@ -38,6 +38,7 @@ public final class Subscriptions {
   private final AtomicBoolean isMergeScheduled = new AtomicBoolean();
   private final IncompleteChannels incompleteChannels;
   private final LongSupplier wallClock;
+  private final UnreadableMessages unreadableMessages;
   private volatile boolean isClosed;
 
   public Subscriptions(
@@ -49,7 +50,9 @@ public final class Subscriptions {
       MessageFactory messageFactory,
       ServedOffsets servedOffsets,
       IncompleteChannels incompleteChannels,
+      UnreadableMessages unreadableMessages,
       LongSupplier wallClock) {
+    this.unreadableMessages = unreadableMessages;
     this.incompleteChannels = incompleteChannels;
     this.wallClock = wallClock;
     this.servedOffsets = servedOffsets;
@@ -123,7 +126,8 @@ public final class Subscriptions {
             messageFactory,
             servedOffsets,
             startCheck,
-            new StreamStart(() -> incompleteChannels.isCaughtUp(channel), wallClock)),
+            new StreamStart(() -> incompleteChannels.isCaughtUp(channel), wallClock),
+            unreadableMessages),
         start);
   }
 
@@ -191,17 +195,16 @@ public final class Subscriptions {
       return diskReads.runRead(
           () -> source.readBatch(cursor, maxCount, maxPayloadBytes, includesBackfill));
     } catch (StoreException e) {
-      if (!ChannelReader.isIndexDamage(e)) {
-        throw e;
-      }
       Set<ChannelId> channels =
           channel == null ? followedChannels.getNames().keySet() : Set.of(channel);
+      boolean hasOpeningFailed = channels.stream().anyMatch(store::hasOpeningFailed);
+      if (e.isDiskFull() || !(hasOpeningFailed || ChannelReader.isIndexDamage(e))) {
+        throw e;
+      }
       return new MessageSource.Batch(
           List.of(),
           cursor,
-          channels.stream().anyMatch(store::hasOpeningFailed)
-              ? MessageSource.Remainder.DAMAGED
-              : MessageSource.Remainder.OPENING);
+          hasOpeningFailed ? MessageSource.Remainder.DAMAGED : MessageSource.Remainder.OPENING);
     }
   }
 
