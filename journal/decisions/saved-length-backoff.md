@@ -37,3 +37,5 @@ post, can release a saved post. Before, that window was 1 s in every channel.
 
 Rejected, by reasoning: a device-wide rate limit, under which slow saves still cost a statement for each pair; and publishing only the final lengths,
 where one channel that is never saved suppresses all others.
+
+That cost was a loss of a guarantee. [One statement for all naming channels](shared-saved-lengths.md) has replaced the backoff.

@@ -6,6 +6,8 @@ import io.balticrelay.protocol.broadcast.IHaveFrame;
 import io.balticrelay.protocol.broadcast.PruneFrame;
 import io.balticrelay.protocol.broadcast.RouteFrame;
 import io.balticrelay.protocol.channel.LeaveFrame;
+import io.balticrelay.protocol.channel.SharedStatementFrame;
+import io.balticrelay.protocol.channel.Statement;
 import io.balticrelay.protocol.channel.StatusFrame;
 import io.balticrelay.protocol.discovery.ContactList;
 import io.balticrelay.protocol.discovery.ContactQuery;
@@ -131,6 +133,7 @@ public final class FrameCodec {
       case FrameTypes.APPLICATION_DIGEST ->
           DigestFrame.readFrom(ChannelId.readFrom(reader), reader);
       case FrameTypes.ARCHIVE -> ArchiveFrame.readFrom(ChannelId.readFrom(reader), reader);
+      case FrameTypes.SHARED_STATEMENT -> new SharedStatementFrame(Statement.readFrom(reader));
       case FrameTypes.CLOCK -> ClockFrame.readFrom(reader);
       default -> UnknownFrame.readFrom(type, reader);
     };

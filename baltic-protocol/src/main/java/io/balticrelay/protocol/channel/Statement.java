@@ -11,6 +11,11 @@ import io.balticrelay.protocol.port.Authenticator;
 import io.balticrelay.protocol.wire.MalformedDataException;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
+import io.balticrelay.protocol.wire.schema.ReplicationSchema.SharedStatement;
+import java.nio.ByteBuffer;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +34,12 @@ public record Statement(
     ByteString signature) {
   /** The kind under which {@link #encodeSubject} is signed. */
   public static final String SIGNATURE_KIND = "channel statement 1";
+
+  /** The start of the kinds of {@link #signShared}. */
+  public static final String SHARED_KIND_PREFIX = "shared ";
+
+  /** Replaces the channel in the subject of a shared statement. */
+  private static final ChannelId SHARED_SCOPE = new ChannelId(0);
 
   public static final int MAX_BODY_BYTES = 60 * 1024;
   private static final int MAX_KIND_BYTES = 64;
@@ -56,6 +67,40 @@ public record Statement(
             SIGNATURE_KIND, encodeSubject(channel, kind, key, version, body));
     return new Statement(
         kind, key, version, body, authenticator.getCredential(), ByteString.copyFrom(signature));
+  }
+
+  /**
+   * Creates one statement for all {@code channels}. Its body lists them as tags, which only a
+   * member that knows a channel's id can match.
+   */
+  public static Statement signShared(
+      Authenticator authenticator,
+      Collection<ChannelId> channels,
+      String kind,
+      long key,
+      long version,
+      ByteString body) {
+    MemberId signerId = authenticator.getCredential().getMemberId();
+    SharedStatement.Builder tags = SharedStatement.newBuilder();
+    channels.forEach(channel -> tags.addChannelTags(computeTag(signerId, channel)));
+    return sign(
+        authenticator, SHARED_SCOPE, kind, key, version, body.concat(tags.build().toByteString()));
+  }
+
+  static int computeTag(MemberId signerId, ChannelId channel) {
+    return (int)
+        Identifiers.hashToLong(
+            ByteBuffer.allocate(16).putLong(signerId.value()).putLong(channel.value()).array());
+  }
+
+  /** Returns the tags of {@link #signShared}, or none for another statement. */
+  Set<Integer> getChannelTags() {
+    SharedStatement tags = isShared() ? parseBody(SharedStatement.parser()) : null;
+    return tags == null ? Set.of() : new HashSet<>(tags.getChannelTagsList());
+  }
+
+  private boolean isShared() {
+    return kind.startsWith(SHARED_KIND_PREFIX);
   }
 
   public static Statement readFrom(WireReader reader) {
@@ -105,7 +150,12 @@ public record Statement(
   }
 
   public boolean isAuthentic(ChannelId channel, Authenticator authenticator) {
-    byte[] subject = encodeSubject(channel, kind, key, version, body);
+    if (isShared()
+        && (signer == null
+            || !getChannelTags().contains(computeTag(signer.getMemberId(), channel)))) {
+      return false;
+    }
+    byte[] subject = encodeSubject(isShared() ? SHARED_SCOPE : channel, kind, key, version, body);
     return signer == null
         ? authenticator.isSignedByAuthority(SIGNATURE_KIND, subject, signature.toByteArray())
         : authenticator.isSignedByMember(SIGNATURE_KIND, subject, signer, signature.toByteArray());

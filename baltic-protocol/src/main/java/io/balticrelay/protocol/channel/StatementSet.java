@@ -104,7 +104,13 @@ public final class StatementSet implements ReconciledSet<Statement> {
     int byteCount;
   }
 
-  private record Entry(Statement statement, long fingerprint, int byteCount) {}
+  record Entry(Statement statement, String stateKey, long fingerprint, int byteCount) {
+    static Entry fromStatement(Statement statement) {
+      byte[] bytes = WireWriter.encodeValue(statement::writeTo);
+      return new Entry(
+          statement, createStateKey(statement), Identifiers.hashToLong(bytes), bytes.length);
+    }
+  }
 
   /** Loads the stored statements. */
   public StatementSet(ChannelId channel, NodeContext context) {
@@ -124,7 +130,7 @@ public final class StatementSet implements ReconciledSet<Statement> {
       removeEntry(stateKey);
     } else if (stateKey.startsWith(KEY_PREFIX)) {
       Statement statement = WireReader.decodeValue(ByteBuffer.wrap(bytes), Statement::readFrom);
-      putEntry(stateKey, new Entry(statement, Identifiers.hashToLong(bytes), bytes.length));
+      putEntry(new Entry(statement, stateKey, Identifiers.hashToLong(bytes), bytes.length));
     }
   }
 
@@ -169,8 +175,7 @@ public final class StatementSet implements ReconciledSet<Statement> {
     for (long fingerprint : fingerprints) {
       List<Entry> entries = index.getItems(fingerprint, fingerprint);
       if (entries.isEmpty()
-          || (!unwritten.isEmpty()
-              && unwritten.containsKey(createStateKey(entries.get(0).statement)))) {
+          || (!unwritten.isEmpty() && unwritten.containsKey(entries.get(0).stateKey))) {
         return false;
       }
     }
@@ -200,33 +205,56 @@ public final class StatementSet implements ReconciledSet<Statement> {
   }
 
   private AddResult insertStatement(Statement statement, BiConsumer<String, byte[]> writer) {
-    byte[] bytes = WireWriter.encodeValue(statement::writeTo);
-    Entry entry = new Entry(statement, Identifiers.hashToLong(bytes), bytes.length);
-    String stateKey = createStateKey(statement);
-    Entry previous = entriesByStateKey.get(stateKey);
-    if (previous != null && VERSION_ORDER.compare(entry, previous) <= 0) {
+    Entry entry = Entry.fromStatement(statement);
+    if (!isNewer(entry)) {
       return AddResult.KNOWN;
     }
-    List<Entry> evictions = selectEvictions(entry, previous);
+    List<Entry> evictions = selectEvictions(entry);
     if (evictions == null || statement.body().size() > Statement.MAX_BODY_BYTES) {
       return AddResult.OVER_QUOTA;
     }
     if (!statement.isAuthentic(channel, authenticator)) {
       return AddResult.FORGED;
     }
-    writer.accept(stateKey, bytes);
-    for (Entry evicted : evictions) {
-      String evictedKey = createStateKey(evicted.statement);
-      pendingWrites.submitUpdate(channel, evictedKey, null);
-      removeEntry(evictedKey);
-    }
-    putEntry(stateKey, entry);
+    writer.accept(entry.stateKey, WireWriter.encodeValue(statement::writeTo));
+    replaceEntries(evictions, entry);
     listeners.forEach(listener -> listener.accept(statement));
     return AddResult.ADDED;
   }
 
+  boolean isNewer(Entry entry) {
+    Entry previous = entriesByStateKey.get(entry.stateKey);
+    return previous == null || VERSION_ORDER.compare(entry, previous) > 0;
+  }
+
+  /** Adds a verified {@code entry} in memory, unless it is obsolete or over the quota. */
+  boolean addUnwrittenEntry(Entry entry) {
+    List<Entry> evictions = isNewer(entry) ? selectEvictions(entry) : null;
+    if (evictions != null) {
+      replaceEntries(evictions, entry);
+    }
+    return evictions != null;
+  }
+
+  /** Writes an entry of {@link #addUnwrittenEntry}, if the set still has it. */
+  void writeEntry(Entry entry) {
+    if (!index.getItems(entry.fingerprint, entry.fingerprint).isEmpty()) {
+      pendingWrites.submitUpdate(
+          channel, entry.stateKey, WireWriter.encodeValue(entry.statement::writeTo));
+    }
+  }
+
+  private void replaceEntries(List<Entry> evictions, Entry entry) {
+    for (Entry evicted : evictions) {
+      pendingWrites.submitUpdate(channel, evicted.stateKey, null);
+      removeEntry(evicted.stateKey);
+    }
+    putEntry(entry);
+  }
+
   /** Returns the entries whose eviction makes {@code entry} fit, or null if it cannot fit. */
-  private @Nullable List<Entry> selectEvictions(Entry entry, @Nullable Entry previous) {
+  private @Nullable List<Entry> selectEvictions(Entry entry) {
+    Entry previous = entriesByStateKey.get(entry.stateKey);
     QuotaKey key = QuotaKey.fromStatement(entry.statement);
     Usage usage = usages.get(key);
     if (key.signer == null || usage == null) {
@@ -252,9 +280,9 @@ public final class StatementSet implements ReconciledSet<Statement> {
     return excessBytes > 0 ? null : evictions;
   }
 
-  private void putEntry(String stateKey, Entry entry) {
-    removeEntry(stateKey);
-    entriesByStateKey.put(stateKey, entry);
+  private void putEntry(Entry entry) {
+    removeEntry(entry.stateKey);
+    entriesByStateKey.put(entry.stateKey, entry);
     index.addItem(entry);
     QuotaKey key = QuotaKey.fromStatement(entry.statement);
     Usage usage = usages.computeIfAbsent(key, unused -> new Usage());

@@ -28,7 +28,7 @@ import java.util.function.ToLongFunction;
  * Finds dependencies of own messages that no message will satisfy, and releases them. An earlier
  * post that was only stored is lost with its disk, while a later one in another channel is saved.
  *
- * <p>A post that was saved when it was named, or that {@link SavedLengths} covers, is never
+ * <p>A post that was saved when it was named, or that {@link LengthPublisher} covers, is never
  * released: one of its holders will return.
  */
 final class DependencyAuditor {

@@ -50,6 +50,7 @@ public final class FrameTypes {
   public static final int RECRUIT = 77;
   public static final int APPLICATION_DIGEST = 78;
   public static final int ARCHIVE = 79;
+  public static final int SHARED_STATEMENT = 80;
 
   public static final int PREVIEW_REQUEST = 96;
 

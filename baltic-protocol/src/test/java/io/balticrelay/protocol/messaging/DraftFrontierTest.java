@@ -2,7 +2,9 @@ package io.balticrelay.protocol.messaging;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.balticrelay.protocol.channel.ChannelFrame;
+import io.balticrelay.protocol.channel.SharedStatementFrame;
 import io.balticrelay.protocol.channel.Statement;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.DeviceClass;
@@ -11,7 +13,9 @@ import io.balticrelay.protocol.message.HeaderExtension;
 import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.port.StoreException;
+import io.balticrelay.protocol.reconciliation.SetStepFrame;
 import io.balticrelay.protocol.replication.SavedLengths;
+import io.balticrelay.protocol.wire.Frame;
 import io.balticrelay.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,6 +24,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A draft names the last post of every other channel, or is refused. */
@@ -168,18 +173,53 @@ class DraftFrontierTest {
     assertThat(author.store.states).doesNotContainKey("naming-channels");
   }
 
+  @ParameterizedTest
+  @CsvSource({"5, false", "10, false", "10, true"})
+  void neverReleasesSavedPostThatAnOlderNamingChannelRecovers(int roomCount, boolean isRestarted) {
+    List<ChannelId> rooms = followRooms(roomCount);
+    ChannelId named = rooms.get(0);
+    ChannelId naming = rooms.get(roomCount - 2);
+    FakeDevice distantCarrier = fleet.addDevice(DeviceClass.PHONE);
+    distantCarrier.service.followChannel(naming);
+    fleet.linkDevices(distantCarrier, holders.get(0));
+    connectAuthor();
+    List<ChannelId> unacknowledged = new ArrayList<>(rooms);
+    unacknowledged.remove(naming);
+    dropFramesToAuthor(unacknowledged);
+    long savedId = postMessage(named);
+    rooms.subList(1, roomCount).forEach(this::postMessage);
+    fleet.advanceTime(100);
+    unacknowledged.remove(named);
+    while (author.service.getHolders(named, savedId).isEmpty()) {
+      fleet.advanceTime(10);
+    }
+    FakeLog log = author.store.openLog(named);
+    Dependency saved = new Dependency(named, 1, log.readPost(log.findOwnPost(savedId)).getTag());
+    fleet.advanceTime(1_100);
+
+    holders.forEach(FakeDevice::disconnect);
+    if (isRestarted) {
+      distantCarrier.store.dropUnsyncedStates();
+      distantCarrier.restartProcess();
+      distantCarrier.service.followChannel(naming);
+    }
+    author.restartWithEmptyDisk();
+    author.service.followChannel(naming);
+    author.service.followChannel(named);
+    distantCarrier.service.followChannel(named);
+    fleet.linkDevices(author, distantCarrier);
+    fleet.advanceTime(200_000);
+
+    assertThat(author.store.openLog(naming).getMessageCount()).isEqualTo(1);
+    assertThat(author.service.findRelease(author.id, saved)).isEqualTo(-1);
+  }
+
   @Test
   void saveCostsNoStatementInEveryNamingChannel() {
     List<ChannelId> rooms = followRooms(30);
     connectAuthor();
     List<ChannelId> unacknowledged = new ArrayList<>(rooms);
-    for (FakeDevice holder : holders) {
-      holder.findLink(author).filter =
-          frame ->
-              frame instanceof ChannelFrame named && unacknowledged.contains(named.channel())
-                  ? null
-                  : frame;
-    }
+    dropFramesToAuthor(unacknowledged);
     rooms.forEach(this::postMessage);
     while (!unacknowledged.isEmpty()) {
       unacknowledged.remove(0);
@@ -190,14 +230,81 @@ class DraftFrontierTest {
     long statementCount = 0;
     for (int index = 1; index < rooms.size(); index++) {
       Statement statement = getLengthStatement(rooms.get(index));
-      assertThat(SavedLengths.decodeStatement(statement)).hasSize(index);
-      statementCount += statement.version();
+      assertThat(SavedLengths.decodeStatement(statement).keySet())
+          .containsAll(rooms.subList(0, index));
+      statementCount = Math.max(statementCount, statement.version());
     }
-    assertThat(statementCount).isLessThan(4L * rooms.size());
+    assertThat(statementCount).isLessThan(rooms.size());
+    assertThat(
+            author.findLink(holders.get(0)).sentFrames.stream()
+                .mapToInt(this::countStatements)
+                .sum())
+        .isLessThan(4 * rooms.size());
+  }
+
+  private int countStatements(Frame frame) {
+    if (frame instanceof SetStepFrame.Statements statements) {
+      return statements.step().items().size();
+    }
+    return frame instanceof SharedStatementFrame ? 1 : 0;
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void writesSharedStatementBackToItsChannels(boolean isRestarted) {
+    List<ChannelId> rooms = followRooms(10);
+    rooms.forEach(this::postMessage);
+    connectAuthor();
+    FakeDevice holder = holders.get(0);
+    holder.disconnect();
+    if (isRestarted) {
+      holder.restartProcess();
+    }
+    fleet.advanceTime(60_000);
+    assertThat(holder.store.states.keySet()).noneMatch(key -> key.startsWith("shared-"));
+    holder.store.states.clear();
+    holder.restartProcess();
+
+    for (ChannelId room : rooms.subList(1, rooms.size())) {
+      assertThat(holder.service.getStatements(room).getItems(0, -1))
+          .containsExactly(getLengthStatement(room));
+    }
+  }
+
+  @Test
+  void sharedStatementIsAuthenticOnlyInItsChannelsAndWithItsSignature() {
+    Statement statement =
+        Statement.signShared(
+            author.authenticator, List.of(CHAT), "shared x", 0, 1, ByteString.EMPTY);
+    assertThat(statement.isAuthentic(CHAT, author.authenticator)).isTrue();
+    assertThat(statement.isAuthentic(ChannelId.fromName("room"), author.authenticator)).isFalse();
+
+    connectAuthor();
+    Statement forged =
+        new Statement(
+            "shared x", 0, 2, statement.body(), statement.signer(), statement.signature());
+    author.findLink(holders.get(0)).sendFrame(new SharedStatementFrame(forged));
+    fleet.advanceTime(100);
+    assertThat(holders.get(0).rejections).containsExactly("forged statement");
+  }
+
+  private void dropFramesToAuthor(List<ChannelId> channels) {
+    for (FakeDevice holder : holders) {
+      holder.findLink(author).filter =
+          frame ->
+              frame instanceof ChannelFrame named && channels.contains(named.channel())
+                  ? null
+                  : frame;
+    }
   }
 
   private Statement getLengthStatement(ChannelId channel) {
-    return author.service.getStatements(channel).getStatements("saved lengths 1").iterator().next();
+    return author
+        .service
+        .getStatements(channel)
+        .getStatements("shared saved lengths 1")
+        .iterator()
+        .next();
   }
 
   private List<ChannelId> followRooms(int roomCount) {
