@@ -88,7 +88,7 @@ class ArchitectureTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"protocol", "store", "transport", "cli"})
+  @ValueSource(strings = {"protocol", "store", "transport", "node", "cli"})
   void packagesHaveNoCycle(String module) {
     JavaClasses classes =
         PRODUCT_CLASSES.that(resideInAnyPackage("io.balticrelay." + module + ".."));

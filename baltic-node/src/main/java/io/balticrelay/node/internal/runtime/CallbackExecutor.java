@@ -1,6 +1,5 @@
 package io.balticrelay.node.internal.runtime;
 
-import io.balticrelay.node.BalticNode;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -127,7 +126,7 @@ public final class CallbackExecutor implements Executor {
           // The running workers take the tasks, and the next task or worker tries again.
           hasStartFailed = true;
           isWorkerStarting.set(false);
-          LoggerFactory.getLogger(BalticNode.class)
+          LoggerFactory.getLogger(CallbackExecutor.class)
               .warn("cannot start a thread for callbacks: {}", e.getMessage());
         }
       }
