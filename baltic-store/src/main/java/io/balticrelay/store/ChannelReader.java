@@ -391,8 +391,8 @@ public final class ChannelReader {
             Long lastSequence = lastSequences.put(author, message.sequence());
             boolean mayFollowRepeat =
                 isForkedByAuthor.getOrDefault(author, true)
-                    || (log.getIndex().mayHaveFloors()
-                        && (lastSequence == null || lastSequence + 1 != message.sequence()));
+                    || lastSequence == null
+                    || lastSequence + 1 != message.sequence();
             if (mayFollowRepeat && message.offset() > records.getView().getFloor().lastOffset()) {
               dependencies.put(
                   message.offset(), readRepeatDependencies(log, records, message.offset()));

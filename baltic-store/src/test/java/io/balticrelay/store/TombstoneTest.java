@@ -5,6 +5,8 @@ import static io.balticrelay.store.TestMessage.CAROL;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.message.Dependency;
 import io.balticrelay.protocol.message.HeaderExtension;
 import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.protocol.message.Post;
@@ -15,6 +17,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -55,6 +58,21 @@ class TombstoneTest {
     assertThat(reader.readHistory(null, 9, 999).messages()).hasSize(isPruned ? 1 : 4);
     assertThat(reader.findOffset(CAROL, 4, repeat.post().getTag()))
         .isEqualTo(isPruned ? ChannelReader.REPEAT_OF_PRUNED : 3);
+  }
+
+  @Test
+  void passesDependenciesOfRepeatToItsSuccessorWithoutAnyFloor() {
+    Dependency dependency = new Dependency(new ChannelId(7), 1, 99);
+    TestMessage repeat = createRepeat(feed.get(2), feed.get(0).post(), dependency);
+    store.appendSingly(feed.subList(0, 3));
+    store.appendSingly(List.of(repeat, TestMessage.createAt(CAROL, repeat, 900, 2_000)));
+
+    ChannelReader reader = store.getReader();
+
+    for (int afterOffset : List.of(0, 3)) {
+      assertThat(reader.findRepeatDependencies(reader.read(afterOffset, 9, 999)))
+          .containsEntry(4L, Set.of(dependency));
+    }
   }
 
   @Test
@@ -148,12 +166,14 @@ class TombstoneTest {
     store.pruneBefore(store.getLog().getAppendPosition());
   }
 
-  private static TestMessage createRepeat(TestMessage parent, Post post) {
+  private static TestMessage createRepeat(
+      TestMessage parent, Post post, Dependency... dependencies) {
     ByteString extension = HeaderExtension.markPossibleRepeat(ByteString.EMPTY);
     long timeMillis = 1_000 + parent.sequence();
     return TestMessage.create(
         CAROL,
         parent,
-        post.withHeader(new MessageHeader(timeMillis, timeMillis, List.of(), 0, extension)));
+        post.withHeader(
+            new MessageHeader(timeMillis, timeMillis, List.of(dependencies), 0, extension)));
   }
 }
