@@ -15,6 +15,12 @@ public final class Link {
   private static final int MIN_WRITABLE_BYTES = 16 * 1024;
   private static final int WRITABLE_MILLIS = 20;
 
+  /** The time without an item after which the link's comparisons are stalled. */
+  private static final int COMPARISON_IDLE_TIMEOUT_MILLIS = 15_000;
+
+  /** The time for which unverifiable items count as progress, since a faulty peer's never end. */
+  private static final int UNVERIFIED_COMPARISON_TIMEOUT_MILLIS = 180_000;
+
   private final Neighbor neighbor;
   private final Overlay overlay;
   private final MemberId id;
@@ -22,6 +28,10 @@ public final class Link {
   private long scheduledBytes;
   private long previewMillis;
   private long backlogDeliveryMillis = -1;
+  private long comparisonItemMillis = -1;
+
+  /** The time of the first item after an idle period, or of a later verified one. */
+  private long comparisonRenewalMillis;
 
   // The live bytes that were queued at a time, followed by the pushes since then.
   private long markMillis = -1;
@@ -80,6 +90,26 @@ public final class Link {
   /** Records a requested range that was verified and appended to a channel that is not current. */
   public void recordBacklogDelivery(long nowMillis) {
     backlogDeliveryMillis = nowMillis;
+  }
+
+  /** Records a head or statement of a channel in which the neighbor is not yet compared. */
+  public void recordComparisonItem(long nowMillis, boolean isVerified) {
+    if (isVerified || isComparisonIdle(nowMillis)) {
+      comparisonRenewalMillis = nowMillis;
+    }
+    comparisonItemMillis = nowMillis;
+  }
+
+  /** Returns whether any channel's comparison progresses, and so may delay those of the others. */
+  public boolean isComparisonProgressing(long nowMillis) {
+    return !isComparisonIdle(nowMillis)
+        && nowMillis - Math.max(comparisonRenewalMillis, backlogDeliveryMillis)
+            < UNVERIFIED_COMPARISON_TIMEOUT_MILLIS;
+  }
+
+  private boolean isComparisonIdle(long nowMillis) {
+    return comparisonItemMillis < 0
+        || nowMillis - comparisonItemMillis >= COMPARISON_IDLE_TIMEOUT_MILLIS;
   }
 
   public void recordPush(int byteCount) {

@@ -303,11 +303,16 @@ public final class AntiEntropy implements ListingQueue.Host {
     }
 
     private void addStatements(List<Statement> received) {
+      int previousCount = statements.summarizeItems(0, -1).count();
       for (Statement statement : received) {
         if (statements.keepStatement(statement) == StatementSet.AddResult.FORGED) {
           context.rejectPeer(peer.getLink(), "forged statement");
           return;
         }
+      }
+      // The quota bounds a signer's statement count, but not its versions.
+      if (!peer.isCompared() && statements.summarizeItems(0, -1).count() > previousCount) {
+        peer.getLink().recordComparisonItem(context.getTimeMillis(), true);
       }
     }
   }
@@ -381,6 +386,9 @@ public final class AntiEntropy implements ListingQueue.Host {
       // A peer's own comparisons, which omit presumed heads, must not postpone this end's for ever.
       if (!isCompared || reconciler.isRequesting()) {
         postponeComparison();
+      }
+      if (!peer.isCompared() && !step.items().isEmpty()) {
+        peer.getLink().recordComparisonItem(context.getTimeMillis(), false);
       }
       reconciler.onStep(step);
     }

@@ -4,6 +4,7 @@ import io.balticrelay.protocol.channel.Channel;
 import io.balticrelay.protocol.channel.ChannelPeer;
 import io.balticrelay.protocol.channel.HolderScopes;
 import io.balticrelay.protocol.channel.NodeContext;
+import io.balticrelay.protocol.channel.StatusFrame;
 import io.balticrelay.protocol.channel.SyncState;
 import io.balticrelay.protocol.message.FeedPosition;
 import io.balticrelay.protocol.message.MessageHeader;
@@ -249,13 +250,16 @@ final class SyncStateMachine {
     }
     comparisonStartMillis = Math.min(comparisonStartMillis, nowMillis);
     boolean isCompared = !hasUnpenalizedPeer(peer -> !peer.isCompared());
-    if (lostCount <= MAX_IN_FLIGHT_COUNT
-        && hasUnpenalizedPeer(peer -> peer.isCompared() && channel.isSeed(peer))) {
-      return isCompared || nowMillis - comparisonStartMillis >= COMPARISON_TIMEOUT_MILLIS;
+    if (lostCount <= MAX_IN_FLIGHT_COUNT && hasUnpenalizedPeer(this::isComparedSeed)) {
+      return (isCompared || nowMillis - comparisonStartMillis >= COMPARISON_TIMEOUT_MILLIS)
+          && channel.countPeers(peer -> isBusySource(peer) && reportsUnknownMessages(peer)) == 0;
     }
+    boolean hasBusySource = channel.countPeers(this::isBusySource) > 0;
     boolean isAlone = channel.getPeers().isEmpty();
     boolean isTimedOut = nowMillis >= seedDeadlineMillis;
-    if (isTimedOut && (isAlone || channel.countPeers(ChannelPeer::isCompared) > 0)) {
+    if (isTimedOut
+        && !hasBusySource
+        && (isAlone || channel.countPeers(ChannelPeer::isCompared) > 0)) {
       return true;
     }
     if (isTimedOut
@@ -269,6 +273,32 @@ final class SyncStateMachine {
         && nowMillis - comparisonStartMillis >= COMPARISON_TIMEOUT_MILLIS / 2
         && HolderScopes.isSearchComplete(channel)
         && channel.countPeers(ChannelPeer::isExpectingBacklog) == 0;
+  }
+
+  private boolean isComparedSeed(ChannelPeer peer) {
+    return peer.isCompared() && channel.isSeed(peer);
+  }
+
+  /**
+   * Returns whether the heads or messages of {@code peer} may be queued behind the comparisons on
+   * its link. Such a peer is within reach, so no timeout of this channel applies to it.
+   */
+  private boolean isBusySource(ChannelPeer peer) {
+    return (!peer.isCompared() || missingFeeds.getAnnouncer(peer).expiredCount > 0)
+        && peer.getLink().isComparisonProgressing(context.getTimeMillis());
+  }
+
+  /** Returns whether neither the log, the offers nor a compared seed explain the peer's count. */
+  private boolean reportsUnknownMessages(ChannelPeer peer) {
+    long messageCount = getReportedCount(peer);
+    return messageCount > channel.getLog().getMessageCount() + missingFeeds.getMissingCount()
+        && !hasUnpenalizedPeer(
+            seed -> isComparedSeed(seed) && getReportedCount(seed) >= messageCount);
+  }
+
+  private static long getReportedCount(ChannelPeer peer) {
+    StatusFrame status = peer.getStatus();
+    return status == null ? 0 : status.messageCount();
   }
 
   private boolean hasUnpenalizedPeer(Predicate<ChannelPeer> condition) {
