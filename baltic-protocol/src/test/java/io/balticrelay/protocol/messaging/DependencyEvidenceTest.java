@@ -2,6 +2,7 @@ package io.balticrelay.protocol.messaging;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.balticrelay.protocol.FakeSignatures;
 import io.balticrelay.protocol.channel.ChannelFrame;
 import io.balticrelay.protocol.channel.SyncState;
 import io.balticrelay.protocol.identity.ChannelId;
@@ -12,6 +13,8 @@ import io.balticrelay.protocol.message.HeaderExtension;
 import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.message.VerifiedRange;
+import io.balticrelay.protocol.reconciliation.Statement;
+import io.balticrelay.protocol.retention.RetentionPolicy;
 import io.balticrelay.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
@@ -160,6 +163,19 @@ class DependencyEvidenceTest {
         .appendRange(author.authenticator.signPosts(JOBS, 1, Hash.ZERO, posts));
 
     staysBehindAcrossRestartUntilRemedy(remedy);
+  }
+
+  @Test
+  void dependencyOnAShorterBranchIsEvidenceUnderARetentionPolicy() {
+    reader.service.followChannel(JOBS);
+    reader.service.applyRetention(
+        JOBS,
+        new RetentionPolicy(1, 30)
+            .signStatement(
+                JOBS,
+                subject -> FakeSignatures.signAsAuthority(Statement.SIGNATURE_KIND, subject)));
+
+    dependencyOnAShorterBranchIsEvidence("holder");
   }
 
   @Test
