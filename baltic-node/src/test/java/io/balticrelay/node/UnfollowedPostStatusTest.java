@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -52,6 +54,31 @@ final class UnfollowedPostStatusTest {
     awaitResult(node.unfollowChannel(name));
 
     assertThat(awaitResult(node.getPostStatus(name, receipt.id())).isSaved()).isFalse();
+  }
+
+  @Test
+  void pagesContinueAcrossAnUnfollowAndAFollow() {
+    awaitResult(node.followChannel("team"));
+    for (int index = 0; index < 3; index++) {
+      awaitResult(node.postMessage("team", encodeText("gate " + index)).stored());
+    }
+    List<MessageId> expectedIds =
+        awaitResult(node.getStoredPosts()).stream().map(StoredPost::id).toList();
+
+    List<MessageId> listedIds = new ArrayList<>();
+    StoredPostPage page = awaitResult(node.getStoredPosts("", null, 0));
+    while (!page.posts().isEmpty() && listedIds.size() <= expectedIds.size()) {
+      StoredPost post = page.posts().get(0);
+      listedIds.add(post.id());
+      if (listedIds.size() % 2 == 1) {
+        awaitResult(node.unfollowChannel("team"));
+      } else {
+        awaitResult(node.followChannel("team"));
+      }
+      page = awaitResult(node.getStoredPosts(post.channel(), post.id(), 0));
+    }
+
+    assertThat(listedIds).isEqualTo(expectedIds);
   }
 
   private void assertListedPostHasStatus() {

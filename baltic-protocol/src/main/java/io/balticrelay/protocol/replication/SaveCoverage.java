@@ -65,7 +65,7 @@ final class SaveCoverage {
       FeedPosition position = log.findOwnPost(postId);
       List<MemberId> holders = context.getStore().getOutbox().getHolders(channel.getId(), postId);
       if (position != null && position.sequence() == sequence && !holders.isEmpty()) {
-        watermark.recordSaved(position, holders);
+        watermark.recordSaved(position, holders, recorded -> isOnChain(recorded, position));
       }
     }
   }

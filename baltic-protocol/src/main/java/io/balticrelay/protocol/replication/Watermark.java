@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,7 +71,8 @@ final class Watermark {
     }
   }
 
-  void recordSaved(FeedPosition end, List<MemberId> holders) {
+  /** Takes {@code isAncestor}, which accepts the predecessors of {@code end}. */
+  void recordSaved(FeedPosition end, List<MemberId> holders, Predicate<FeedPosition> isAncestor) {
     ChannelLog log = channel.getLog();
     List<FeedPosition> heads = log.getHeads(end.author());
     // A position that the log has lost must keep delaying new posts.
@@ -80,23 +82,22 @@ final class Watermark {
       position = end;
     }
     holdersByEnd.remove(end);
-    removeRedundantRecords(end, holders, heads);
+    removeRedundantRecords(isAncestor, holders, heads);
     holdersByEnd.put(end, holders);
     raiseLength(end.sequence());
     storedValue.markDirty();
   }
 
-  /** Removes each record whose holders have all acknowledged later messages. */
+  /** Removes each record whose holders have all acknowledged descendants of its message. */
   private void removeRedundantRecords(
-      FeedPosition newEnd, List<MemberId> newHolders, List<FeedPosition> heads) {
+      Predicate<FeedPosition> isAncestor, List<MemberId> newHolders, List<FeedPosition> heads) {
     Set<MemberId> laterHolders = new HashSet<>(newHolders);
     List<FeedPosition> ends = new ArrayList<>(holdersByEnd.keySet());
     Collections.reverse(ends);
     int recordCount = 1;
     for (FeedPosition end : ends) {
       boolean isInformative =
-          laterHolders.addAll(holdersByEnd.getOrDefault(end, List.of()))
-              || end.sequence() > newEnd.sequence();
+          !isAncestor.test(end) || laterHolders.addAll(holdersByEnd.getOrDefault(end, List.of()));
       if (!heads.contains(end) && (!isInformative || ++recordCount > MAX_RECORD_COUNT)) {
         holdersByEnd.remove(end);
       }

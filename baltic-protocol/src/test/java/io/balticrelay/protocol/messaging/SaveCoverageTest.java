@@ -250,6 +250,36 @@ class SaveCoverageTest {
   }
 
   @Test
+  void savedBranchKeepsTheRecordOfAnotherBranch() {
+    List<FakeDevice> holders = fleet.addMesh(3);
+    long savedId = savePosts(holders, 1).get(0);
+    author.disconnect();
+    long unsavedId = author.postMessage();
+    fleet.linkDevices(author, holders.get(0));
+    holders.forEach(holder -> holder.links.forEach(SaveCoverageTest::omitSecondSequence));
+    fleet.advanceTime(5_000);
+    author.disconnect();
+    List<VerifiedRange> branch = fleet.extendFeed(author.authenticator, null, 5, 10);
+    FakeFleet.storeRanges(List.of(author), branch);
+
+    fleet.linkToAll(author, holders);
+    author.links.forEach(link -> omitSecondSequence(link.reverse));
+    fleet.advanceTime(10_000);
+
+    assertThat(author.getHolders(getPostIds(branch).get(4))).hasSize(3);
+    assertThat(listUnsavedIds()).doesNotContain(savedId).contains(unsavedId);
+  }
+
+  private static void omitSecondSequence(FakeLink link) {
+    link.filter =
+        frame ->
+            frame instanceof Acknowledgement acknowledgement
+                    && acknowledgement.positions().stream().anyMatch(end -> end.sequence() == 2)
+                ? null
+                : frame;
+  }
+
+  @Test
   void savesEachBranchOfForkedFeed() {
     List<VerifiedRange> prefix = fleet.extendFeed(author.authenticator, null, 10, 10);
     List<VerifiedRange> branch = fleet.extendFeed(author.authenticator, prefix.get(0), 2, 10);

@@ -16,7 +16,6 @@ import io.balticrelay.node.internal.roster.PrivateChannelNames;
 import io.balticrelay.node.internal.state.FollowedChannels;
 import io.balticrelay.node.internal.state.NodeServices;
 import io.balticrelay.protocol.identity.ChannelId;
-import io.balticrelay.protocol.identity.Identifiers;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.membership.Membership;
 import io.balticrelay.protocol.message.FeedPosition;
@@ -37,13 +36,11 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Passes posts to the protocol, and completes their futures. */
 public final class PostTracker {
   private static final int HOLDER_POLL_MILLIS = 250;
-  private static final Pattern CHANNEL_ID_PATTERN = Pattern.compile("[0-9a-f]{16}");
 
   /** The limit on the memory of the posts that are not yet stored. */
   private static final int MAX_UNSTORED_BYTES = 16 << 20;
@@ -252,9 +249,11 @@ public final class PostTracker {
   /** Syncs first, because the post may be in the outbox and not yet be durable. */
   public CompletableFuture<PostStatus> getPostStatus(String name, MessageId id) {
     return calls.submitCall(
-        task -> messaging.prepareHolders(resolveChannel(name), id.postId(), task),
+        task ->
+            messaging.prepareHolders(
+                StoredPostReader.resolveChannel(services, name), id.postId(), task),
         promise -> {
-          ChannelId channel = resolveChannel(name);
+          ChannelId channel = StoredPostReader.resolveChannel(services, name);
           PostStatus status = new PostStatus(id, getHolders(channel, id));
           if (status.isSaved()) {
             promise.setResult(status);
@@ -262,18 +261,6 @@ public final class PostTracker {
             store.syncWrites(channel, createCompletion(promise, status));
           }
         });
-  }
-
-  /** Also accepts the id under which {@link StoredPostReader} lists an unfollowed channel. */
-  private ChannelId resolveChannel(String name) {
-    if (followedChannels.findId(name) == null && CHANNEL_ID_PATTERN.matcher(name).matches()) {
-      ChannelId listed = new ChannelId(Identifiers.parseHex(name));
-      if (store.getOutbox().getPendingChannels().contains(listed)
-          || store.getLogBytes(listed) > 0) {
-        return listed;
-      }
-    }
-    return ChannelId.fromName(name);
   }
 
   /** Returns all unsaved posts, or fails if they exceed the largest page. */
@@ -305,9 +292,11 @@ public final class PostTracker {
 
   public CompletableFuture<List<MemberId>> awaitSaved(String name, MessageId id) {
     return calls.submitCall(
-        task -> messaging.prepareHolders(resolveChannel(name), id.postId(), task),
+        task ->
+            messaging.prepareHolders(
+                StoredPostReader.resolveChannel(services, name), id.postId(), task),
         promise -> {
-          ChannelId channel = resolveChannel(name);
+          ChannelId channel = StoredPostReader.resolveChannel(services, name);
           List<MemberId> holders = getHolders(channel, id);
           if (holders.isEmpty()) {
             List<ProtocolCalls.Promise<List<MemberId>>> promises =

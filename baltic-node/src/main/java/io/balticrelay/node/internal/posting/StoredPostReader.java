@@ -7,6 +7,7 @@ import io.balticrelay.node.internal.execution.ProtocolCalls;
 import io.balticrelay.node.internal.privacy.PrivateChannels;
 import io.balticrelay.node.internal.state.NodeServices;
 import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.identity.Identifiers;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.protocol.messaging.Messaging;
@@ -17,14 +18,14 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Set;
-import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Reads one page of the unsaved own posts, by channel name, and within each oldest first. */
+/** Reads one page of the unsaved own posts, by channel id, and within each oldest first. */
 public final class StoredPostReader {
   /** Exceeds what a full outbox counts for in a page. */
   public static final int MAX_PAGE_BYTES = 160 << 20;
@@ -33,6 +34,8 @@ public final class StoredPostReader {
   private static final int POST_OVERHEAD_BYTES = 512;
 
   private static final int MAX_NEWEST_COUNT = 100;
+
+  private static final Pattern CHANNEL_ID_PATTERN = Pattern.compile("[0-9a-f]{16}");
 
   private final NodeServices services;
   private final PrivateChannels privateChannels;
@@ -99,16 +102,28 @@ public final class StoredPostReader {
 
   /** Returns false if the page is full before the list ends. */
   private boolean readPosts(String afterChannel, @Nullable MessageId afterId) {
-    NavigableMap<String, ChannelId> channels = new TreeMap<>();
-    messaging.getUnsavedCounts().keySet().forEach(id -> channels.put(formatChannel(id), id));
-    for (Map.Entry<String, ChannelId> channel : channels.tailMap(afterChannel, true).entrySet()) {
-      Long afterPostId =
-          afterId != null && channel.getKey().equals(afterChannel) ? afterId.postId() : null;
-      if (!messaging.readUnsavedPosts(channel.getValue(), afterPostId, this::addPost)) {
+    NavigableSet<ChannelId> channels = new TreeSet<>(messaging.getUnsavedCounts().keySet());
+    ChannelId first = afterChannel.isEmpty() ? null : resolveChannel(services, afterChannel);
+    for (ChannelId channel : first == null ? channels : channels.tailSet(first, true)) {
+      Long afterPostId = afterId != null && channel.equals(first) ? afterId.postId() : null;
+      if (!messaging.readUnsavedPosts(channel, afterPostId, this::addPost)) {
         return false;
       }
     }
     return true;
+  }
+
+  /** Also accepts the id under which a page lists an unfollowed channel. */
+  static ChannelId resolveChannel(NodeServices services, String name) {
+    if (services.followedChannels().findId(name) == null
+        && CHANNEL_ID_PATTERN.matcher(name).matches()) {
+      ChannelId listed = new ChannelId(Identifiers.parseHex(name));
+      if (services.store().getOutbox().getPendingChannels().contains(listed)
+          || services.store().getLogBytes(listed) > 0) {
+        return listed;
+      }
+    }
+    return ChannelId.fromName(name);
   }
 
   private String formatChannel(ChannelId channel) {
