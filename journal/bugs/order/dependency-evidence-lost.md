@@ -16,3 +16,4 @@
 - **Not covered.** Older headers beyond that limit, and offsets that only the device stream has served. An archive that
   this process has never opened has no cached heads.
 - **Test.** `DependencyEvidenceTest`, `ResumeAfterIdTest`, `UnreadableHolderTest`.
+- **Later.** [The limits of `since` and of the scan were removed](../../decisions/dependency-evidence-without-limits.md).

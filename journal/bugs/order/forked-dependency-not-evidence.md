@@ -8,4 +8,4 @@
 - **Limits:** Only the sequence number counts under retention, `since`, a floor or damage, where an absent tag may have been removed and would be false evidence,
   and once the feed is 1,024 messages past the dependency, because each state update may repeat the linear search. An author's higher dependency replaces a lower one.
 - **Test:** `DependencyEvidenceTest#dependencyOnAShorterBranchIsEvidence`.
-- **Later:** The tag is ignored only if a floor or damage covers that message (`dependencyOnAShorterBranchIsEvidenceUnderARetentionPolicy`). The limit of 1,024 remains.
+- **Later:** The tag is ignored only if a floor or damage covers that message (`dependencyOnAShorterBranchIsEvidenceUnderARetentionPolicy`). The limit of 1,024 was [removed too](../../decisions/dependency-evidence-without-limits.md).

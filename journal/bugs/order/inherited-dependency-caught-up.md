@@ -13,3 +13,4 @@
 - **Not covered.** Saved lengths and dependencies on private channels have no timestamp, so they are no evidence in a channel that is
   itself followed with `since`. The scan reads no archive.
 - **Test.** `CrossChannelEvidenceTest`, `FrontierChainTest`.
+- **Later.** [The limits of `since` and of the scan were removed](../../decisions/dependency-evidence-without-limits.md).

@@ -3,41 +3,39 @@ package io.balticrelay.protocol.messaging;
 import io.balticrelay.protocol.channel.Channel;
 import io.balticrelay.protocol.channel.NodeContext;
 import io.balticrelay.protocol.channel.Statement;
+import io.balticrelay.protocol.channel.StatementSet;
 import io.balticrelay.protocol.context.StoredValue;
 import io.balticrelay.protocol.context.Timer;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.Dependency;
-import io.balticrelay.protocol.message.FeedPosition;
 import io.balticrelay.protocol.message.HeaderExtension;
 import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.protocol.message.MessageRange;
-import io.balticrelay.protocol.port.RangeQuery;
-import io.balticrelay.protocol.port.RangeResult;
 import io.balticrelay.protocol.replication.SavedLengths;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Tells each followed channel of its saved messages that other authors name in other channels: as
  * direct or inherited dependencies, or as saved lengths. For a newly followed channel it scans the
- * statements and the last message of each feed that the other open channels already have.
+ * statements and the last message of each feed that the other logs, also archives, already have.
  */
 final class DependencyReporter {
   private static final String STATE_KEY = "scanned-for-dependencies";
-  private static final int MAX_READ_COUNT = 256;
-  private static final int MAX_READ_BYTES = 1 << 20;
 
-  /** The limit on the messages below the heads that a scan reads in one channel. */
-  private static final int MAX_PREDECESSOR_COUNT = 4_096;
+  /** A log that names more is read in every scan. */
+  private static final int MAX_CACHED_ALIAS_COUNT = 256;
 
   /** The ticks after which a reported dependency of a backlog has become evidence. */
   private static final int EVIDENCE_TICK_COUNT = 3;
@@ -46,6 +44,7 @@ final class DependencyReporter {
   private final Map<ChannelId, ChannelSession> sessions;
   private final StoredValue storedValue;
   private final Timer scanTimer;
+  private final Timer stepTimer;
 
   /** The followed channels that have been told of everything in the other logs. */
   private final Set<ChannelId> scannedChannels = new TreeSet<>();
@@ -55,20 +54,25 @@ final class DependencyReporter {
   /** The targets of the running scan. */
   private final Set<ChannelId> scanningChannels = new TreeSet<>();
 
-  private final ArrayDeque<ChannelSession> unscannedSessions = new ArrayDeque<>();
+  /** The channels that each log names, if it is unchanged since its last scan. */
+  private final Map<ChannelId, Set<Alias>> aliasesBySource = new HashMap<>();
+
+  private final ArrayDeque<ChannelId> unscannedSources = new ArrayDeque<>();
   private boolean isScanRunning;
   private boolean hasScanReported;
   private int remainingTickCount;
-  private long remainingPredecessorCount;
 
   /** Without a stored value, the channels are taken as scanned until the device is first online. */
   private boolean isScanRequired;
+
+  private record Alias(MemberId author, ChannelId id) {}
 
   /** Takes a view of the open channels' {@code sessions}. */
   DependencyReporter(NodeContext context, Map<ChannelId, ChannelSession> sessions) {
     this.context = context;
     this.sessions = sessions;
     scanTimer = context.createTimer(this::startScan);
+    stepTimer = context.createTimer(this::scanNextSource);
     isScanRequired = context.getStore().readState(STATE_KEY) != null;
     storedValue =
         new StoredValue(
@@ -79,21 +83,24 @@ final class DependencyReporter {
 
   /** Takes a {@code range} that has been appended to {@code source}. */
   void reportRange(Channel source, MessageRange range, boolean isBacklog) {
+    aliasesBySource.remove(source.getId());
     if (sessions.size() > 1) {
       boolean isAboveFloor =
           source.getLog().getFloors(range.author()).stream()
               .anyMatch(floor -> floor.sequence() >= range.firstSequence() - 1);
-      new Report(source, range.author(), isBacklog, id -> true).addRange(range, isAboveFloor);
+      new Report(source.getId(), range.author(), isBacklog, id -> true)
+          .addRange(range, isAboveFloor);
     }
   }
 
   /** Takes a {@code statement} that has been added to {@code source}. */
   void reportStatement(Channel source, Statement statement) {
-    reportStatement(source, statement, !source.isCaughtUp(), id -> true);
+    aliasesBySource.remove(source.getId());
+    reportStatement(source.getId(), statement, !source.isCaughtUp(), id -> true);
   }
 
   private boolean reportStatement(
-      Channel source, Statement statement, boolean isBacklog, Predicate<ChannelId> isTarget) {
+      ChannelId source, Statement statement, boolean isBacklog, Predicate<ChannelId> isTarget) {
     MemberId author = statement.getSignerId();
     if (author == null) {
       return false;
@@ -148,27 +155,17 @@ final class DependencyReporter {
       hasScanReported = false;
       scanningChannels.addAll(queuedChannels);
       queuedChannels.clear();
-      unscannedSessions.addAll(sessions.values());
-      scanNextSession();
+      Set<ChannelId> sources = new TreeSet<>(sessions.keySet());
+      context.tryStoreOperation(() -> sources.addAll(context.getStore().listLogs()));
+      unscannedSources.addAll(sources);
+      scanNextSource();
     }
   }
 
-  private void scanNextSession() {
-    while (!unscannedSessions.isEmpty()) {
-      ChannelSession session = unscannedSessions.remove();
-      Channel source = session.getChannel();
-      if (!isOpen(session) || scanningChannels.stream().allMatch(source.getId()::equals)) {
-        continue;
-      }
-      for (Statement statement : session.getStatements().getItems(0, -1)) {
-        hasScanReported |= reportStatement(source, statement, true, scanningChannels::contains);
-      }
-      List<FeedPosition> heads = source.getLog().getHeads();
-      if (!heads.isEmpty()) {
-        ArrayDeque<RangeQuery> queries = new ArrayDeque<>();
-        heads.forEach(head -> queries.add(new RangeQuery(head, head.sequence(), head.sequence())));
-        remainingPredecessorCount = MAX_PREDECESSOR_COUNT;
-        scanMessages(session, queries);
+  private void scanNextSource() {
+    while (!unscannedSources.isEmpty()) {
+      ChannelId source = unscannedSources.remove();
+      if (mayNameTarget(source) && context.tryStoreOperation(() -> scanSource(source))) {
         return;
       }
     }
@@ -179,71 +176,65 @@ final class DependencyReporter {
     }
   }
 
-  private void scanMessages(ChannelSession session, ArrayDeque<RangeQuery> pendingQueries) {
-    if (pendingQueries.isEmpty() || !isOpen(session)) {
-      scanNextSession();
-      return;
-    }
-    Channel source = session.getChannel();
-    source
-        .getLog()
-        .readRanges(
-            pendingQueries.stream().limit(MAX_READ_COUNT).collect(Collectors.toList()),
-            MAX_READ_BYTES,
-            results -> {
-              for (RangeResult result : results) {
-                int branchCount = pendingQueries.size();
-                RangeQuery next = scanResult(source, pendingQueries.remove(), result, branchCount);
-                if (next != null) {
-                  pendingQueries.add(next);
-                }
-              }
-              scanMessages(session, pendingQueries);
-            });
+  private boolean mayNameTarget(ChannelId source) {
+    Set<Alias> aliases = aliasesBySource.get(source);
+    return aliases == null
+        ? !scanningChannels.stream().allMatch(source::equals)
+        : aliases.stream()
+            .map(alias -> context.getPrivacyPolicy().resolveAlias(alias.author, alias.id))
+            .anyMatch(scanningChannels::contains);
   }
 
-  /**
-   * Returns the next query of the branch, or null. Its length doubles after a complete result, and
-   * halves after one that a floor, damage or {@link #MAX_READ_BYTES} has truncated.
-   */
-  private @Nullable RangeQuery scanResult(
-      Channel source, RangeQuery query, RangeResult result, int branchCount) {
-    List<MessageRange> ranges = result.ranges();
-    long length = query.lastSequence() - query.firstSequence() + 1;
-    if (length > 1
-        && (ranges.isEmpty()
-            || ranges.get(ranges.size() - 1).getLastSequence() < query.lastSequence())) {
-      remainingPredecessorCount += length / 2;
-      return new RangeQuery(query.head(), query.firstSequence() + length / 2, query.lastSequence());
+  private void scanSource(ChannelId source) {
+    Set<Alias> aliases = new HashSet<>();
+    ChannelSession session = sessions.get(source);
+    StatementSet statements =
+        session != null ? session.getStatements() : new StatementSet(source, context);
+    for (Statement statement : statements.getItems(0, -1)) {
+      hasScanReported |= reportStatement(source, statement, true, scanningChannels::contains);
+      addAliases(
+          aliases, statement.getSignerId(), SavedLengths.decodeStatement(statement).keySet());
     }
-    long lastSequence = query.firstSequence() - 1;
-    if (!scanRanges(source, ranges) || lastSequence == 0 || remainingPredecessorCount <= 0) {
-      return null;
-    }
-    long maxLength = Math.max(1, remainingPredecessorCount / branchCount);
-    long nextLength = Math.min(Math.min(2 * length, lastSequence), maxLength);
-    remainingPredecessorCount -= nextLength;
-    return new RangeQuery(query.head(), lastSequence - nextLength + 1, lastSequence);
+    aliasesBySource.put(source, aliases); // An append during the scan removes the entry.
+    Consumer<Boolean> onFinished =
+        isReadable -> {
+          if (!isReadable || aliases.size() > MAX_CACHED_ALIAS_COUNT) {
+            aliasesBySource.remove(source);
+          }
+          if (!sessions.containsKey(source)) {
+            context.getStore().closeLog(source);
+          }
+          stepTimer.scheduleWithin(0);
+        };
+    new FrontierScan(context, source, range -> scanRange(source, range, aliases), onFinished)
+        .startScan();
   }
 
-  /** Reports {@code ranges}, and returns whether their predecessor has to be read too. */
-  private boolean scanRanges(Channel source, List<MessageRange> ranges) {
-    boolean needsPredecessor = false;
-    for (MessageRange range : ranges) {
-      Report report = new Report(source, range.author(), true, scanningChannels::contains);
-      report.addRange(range, true);
-      hasScanReported |= report.hasReported();
-      MessageHeader header = range.posts().get(0).header();
-      needsPredecessor |=
-          header != null
-              && (!HeaderExtension.isFrontierComplete(header)
-                  || report.hasUnmarkedDependency(header));
-    }
-    return needsPredecessor;
+  /** Reports {@code range}, and returns whether its predecessor has to be read too. */
+  private boolean scanRange(ChannelId source, MessageRange range, Set<Alias> aliases) {
+    Report report = new Report(source, range.author(), true, scanningChannels::contains);
+    report.addRange(range, true);
+    hasScanReported |= report.hasReported();
+    range.posts().forEach(post -> addAliases(aliases, range.author(), listAliases(post.header())));
+    MessageHeader header = range.posts().get(0).header();
+    return header != null
+        && (!HeaderExtension.isFrontierComplete(header) || report.hasUnmarkedDependency(header));
   }
 
-  private boolean isOpen(ChannelSession session) {
-    return sessions.get(session.getChannel().getId()) == session;
+  private static List<ChannelId> listAliases(@Nullable MessageHeader header) {
+    List<ChannelId> ids = new ArrayList<>(HeaderExtension.getSavedLengths(header).keySet());
+    if (header != null) {
+      header.dependencies().forEach(named -> ids.add(named.channel()));
+    }
+    HeaderExtension.getInheritedDependencies(header).forEach(named -> ids.add(named.channel()));
+    return ids;
+  }
+
+  private static void addAliases(
+      Set<Alias> aliases, @Nullable MemberId author, Collection<ChannelId> ids) {
+    if (author != null && aliases.size() <= MAX_CACHED_ALIAS_COUNT) {
+      ids.forEach(id -> aliases.add(new Alias(author, id)));
+    }
   }
 
   private void finishScan() {
@@ -256,7 +247,7 @@ final class DependencyReporter {
 
   /** Passes on one author's last saved message of each channel, from the newest header down. */
   private final class Report {
-    private final Channel source;
+    private final ChannelId source;
     private final MemberId author;
     private final boolean isBacklog;
     private final Predicate<ChannelId> isTarget;
@@ -268,7 +259,7 @@ final class DependencyReporter {
     /** Limits the lookups of tags in a channel to the newest header that names it. */
     private final Set<ChannelId> checkedAliases = new HashSet<>();
 
-    Report(Channel source, MemberId author, boolean isBacklog, Predicate<ChannelId> isTarget) {
+    Report(ChannelId source, MemberId author, boolean isBacklog, Predicate<ChannelId> isTarget) {
       this.source = source;
       this.author = author;
       this.isBacklog = isBacklog;
@@ -334,7 +325,7 @@ final class DependencyReporter {
       ChannelId id = context.getPrivacyPolicy().resolveAlias(author, dependency.channel());
       ChannelSession target = sessions.get(id);
       return target != null
-              && !id.equals(source.getId())
+              && !id.equals(source)
               && isTarget.test(id)
               && target.getChannel().getRole() == Channel.Role.FOLLOWER
               && isMissing(target.getChannel(), dependency)

@@ -104,7 +104,12 @@ final class BacklogEvidence {
 
   /** Also counts what headers in other channels name. */
   boolean hasMissingMessage() {
-    return hasMissingPosition() || dependencies.hasMissingMessage();
+    return hasMissingPosition() || dependencies.hasMissingMessage(0);
+  }
+
+  /** Like {@link #hasMissingMessage}, without those that {@code since} may turn out to exclude. */
+  boolean hasOwedMessage() {
+    return hasMissingPosition() || dependencies.hasMissingMessage(channel.getSinceMillis());
   }
 
   /** Returns the highest sequence number of {@code author} that is evidence and missing, or 0. */

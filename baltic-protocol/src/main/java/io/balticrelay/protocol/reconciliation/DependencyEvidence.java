@@ -141,15 +141,20 @@ final class DependencyEvidence {
         .withTimestamp(Math.max(left.timestampMillis(), right.timestampMillis()));
   }
 
-  boolean hasMissingMessage() {
+  /** Counts only the messages with a timestamp of at least {@code minTimestampMillis}. */
+  boolean hasMissingMessage(long minTimestampMillis) {
     return !dependencies.isEmpty()
         && channel.getRole() == Channel.Role.FOLLOWER
         && dependencies.entrySet().stream()
+            .filter(entry -> entry.getValue().timestampMillis() >= minTimestampMillis)
             .anyMatch(entry -> isMissing(entry.getKey(), entry.getValue()));
   }
 
+  /** Only a floor excludes a message whose timestamp is absent or, in a saved length, a bound. */
   private boolean isMissing(MemberId author, Dependency dependency) {
-    return dependency.timestampMillis() >= channel.getSinceMillis()
+    return (dependency.timestampMillis() >= channel.getSinceMillis()
+            || dependency.timestampMillis() == 0
+            || dependency.tag() == 0)
         && channel.lacksMessage(author, dependency)
         && !isReleased.test(author, dependency)
         && !context.getOverlay().isRevoked(author);

@@ -320,11 +320,13 @@ final class SyncStateMachine {
     SyncState previous = channel.getSyncState();
     boolean isDue = isFetching() && missingFeeds.getDueCount() > 0;
     SyncState state = phase == Phase.CURRENT ? SyncState.CURRENT : SyncState.UNKNOWN;
-    if (hasEvidence()) {
-      state = SyncState.BEHIND;
+    boolean hasEvidence = hasEvidence();
+    if (hasEvidence) {
+      boolean isOwed = channel.isOwnFeedIncomplete() || evidence.hasOwedMessage();
+      state = isOwed ? SyncState.BEHIND : SyncState.UNKNOWN;
     }
     channel.setHasBacklog(
-        state == SyncState.BEHIND
+        hasEvidence
             || (isDue && verifiedSources.stream().anyMatch(missingFeeds::hasUnexpiredOffers)));
     boolean isExpectingBacklog =
         isFetching()

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.balticrelay.protocol.FakeSignatures;
 import io.balticrelay.protocol.channel.ChannelFrame;
+import io.balticrelay.protocol.channel.Statement;
 import io.balticrelay.protocol.channel.SyncState;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.DeviceClass;
@@ -13,13 +14,15 @@ import io.balticrelay.protocol.message.HeaderExtension;
 import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.message.VerifiedRange;
-import io.balticrelay.protocol.reconciliation.Statement;
 import io.balticrelay.protocol.retention.RetentionPolicy;
 import io.balticrelay.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A reader has a message that names a post in another channel, whose holders are offline. */
@@ -178,6 +181,132 @@ class DependencyEvidenceTest {
     dependencyOnAShorterBranchIsEvidence("holder");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"holder", "forgetBacklog"})
+  void dependencyFarBelowTheFeedsEndIsEvidence(String remedy) {
+    Hash previousHash = Hash.ZERO;
+    for (int sequence = 1; sequence <= 1_100; sequence += 10) {
+      List<Post> posts = Stream.generate(() -> fleet.createPost(10)).limit(10).toList();
+      VerifiedRange range = author.authenticator.signPosts(JOBS, sequence, previousHash, posts);
+      reader.store.openLog(JOBS).appendRange(range);
+      previousHash = range.getLastHash();
+    }
+    postJobAndChat(true);
+    linkReader();
+    assertThat(getJobsState()).isEqualTo(SyncState.BEHIND);
+    reader.store.openLog(JOBS).tagSearchCount = 0;
+    fleet.advanceTime(120_000);
+    assertThat(reader.store.openLog(JOBS).tagSearchCount).isBetween(1, 3);
+
+    if (remedy.equals("holder")) {
+      fleet.linkDevices(reader, jobHolders.get(0));
+    } else {
+      reader.service.forgetBacklog(JOBS);
+    }
+    fleet.advanceTime(10_000);
+
+    assertThat(getJobsState()).isEqualTo(SyncState.CURRENT);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true,holder", "false,holder", "true,forgetBacklog"})
+  void messageWithoutTimestampGivesUnknownUnderSince(boolean isSavedLength, String remedy) {
+    jobHolders.get(0).service.followChannel(JOBS);
+    long timeMillis = fleet.scheduler.getWallTimeMillis();
+    MessageHeader header = new MessageHeader(timeMillis, timeMillis, List.of());
+    MessageHeader complete = HeaderExtension.setFrontier(header, List.of(), List.of(), true);
+    Post job = fleet.createPost(10).withHeader(complete);
+    jobHolders
+        .get(0)
+        .store
+        .openLog(JOBS)
+        .appendRange(author.authenticator.signPosts(JOBS, 1, Hash.ZERO, List.of(job)));
+    storeChatMessage(
+        isSavedLength
+            ? HeaderExtension.setSaveState(
+                complete, HeaderExtension.encodeSaveState(List.of(), 0, Map.of(JOBS, 1L)))
+            : HeaderExtension.setFrontier(
+                header, List.of(new Dependency(JOBS, 1, job.getTag())), List.of(), true));
+    fleet.advanceTime(60_000);
+    for (int startCount = 0; startCount < 2; startCount++) {
+      reader.restartProcess();
+      reader.service.followChannel(JOBS);
+      reader.service.setSince(JOBS, timeMillis + 30_000);
+      linkReader();
+      assertThat(getJobsState()).isEqualTo(SyncState.UNKNOWN);
+    }
+
+    if (remedy.equals("holder")) {
+      fleet.linkDevices(reader, jobHolders.get(0));
+    } else {
+      reader.service.forgetBacklog(JOBS);
+    }
+    fleet.advanceTime(20_000);
+
+    assertThat(getJobsState()).isEqualTo(SyncState.CURRENT);
+    assertThat(reader.store.openLog(JOBS).getMessageCount()).isZero();
+  }
+
+  private void storeChatMessage(MessageHeader header) {
+    Post post = fleet.createPost(10).withHeader(header);
+    FakeFleet.storeRanges(
+        chatHolders, List.of(author.authenticator.signPosts(CHAT, 1, Hash.ZERO, List.of(post))));
+  }
+
+  @Test
+  void newFollowFindsDependencyInAnArchive() {
+    archiveChat();
+
+    reader.service.followChannel(JOBS);
+    fleet.advanceTime(30_000);
+
+    assertThat(getJobsState()).isEqualTo(SyncState.BEHIND);
+    assertThat(reader.store.listOpenLogs()).doesNotContain(CHAT);
+  }
+
+  @Test
+  void newFollowReadsAnUnchangedLogOnlyForAChannelThatItNames() {
+    archiveChat();
+    reader.service.followChannel(ChannelId.fromName("first"));
+    fleet.advanceTime(5_000);
+    FakeLog chatLog = reader.getLog();
+    chatLog.rangeReadCount = 0;
+
+    reader.service.followChannel(ChannelId.fromName("second"));
+    fleet.advanceTime(5_000);
+    assertThat(chatLog.rangeReadCount).isZero();
+
+    reader.service.followChannel(JOBS);
+    fleet.advanceTime(30_000);
+    assertThat(getJobsState()).isEqualTo(SyncState.BEHIND);
+  }
+
+  @Test
+  void newFollowReadsALogThatHasChangedSinceTheLastScan() {
+    fleet.linkDevices(reader, chatHolders.get(1));
+    fleet.advanceTime(5_000);
+    reader.service.followChannel(ChannelId.fromName("first"));
+    postJobAndChat(true);
+    fleet.advanceTime(30_000);
+
+    reader.service.followChannel(JOBS);
+    fleet.advanceTime(30_000);
+
+    assertThat(getJobsState()).isEqualTo(SyncState.BEHIND);
+  }
+
+  private void archiveChat() {
+    postJobAndChat(true);
+    fleet.linkDevices(reader, chatHolders.get(1));
+    fleet.advanceTime(30_000);
+    reader.service.unfollowChannel(CHAT);
+    fleet.advanceTime(30_000);
+    reader.restartProcess();
+    fleet.linkDevices(reader, fleet.addDevice(DeviceClass.LAPTOP));
+    fleet.advanceTime(30_000);
+    assertThat(reader.store.listOpenLogs()).doesNotContain(CHAT);
+  }
+
   @Test
   void savedLengthKeepsTheTimestampOfALowerDependency() {
     postJobAndChat(true);
@@ -223,13 +352,13 @@ class DependencyEvidenceTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {10, 5_000})
-  void newFollowReadsIncompleteFrontiersAsRanges(int payloadBytes) {
+  @CsvSource({"10,4000", "5000,4000", "10,10000"})
+  void newFollowReadsIncompleteFrontiersAsRanges(int payloadBytes, int messageCount) {
     long timeMillis = fleet.scheduler.getWallTimeMillis();
     List<Dependency> job = List.of(new Dependency(JOBS, 1, 1).withTimestamp(timeMillis - 1));
     MessageHeader header = new MessageHeader(timeMillis, timeMillis, List.of());
     List<VerifiedRange> feed = new ArrayList<>();
-    for (int index = 0; index < 4_000; index++) {
+    for (int index = 0; index < messageCount; index++) {
       List<Dependency> direct = index == 1 ? job : List.of();
       Post post =
           fleet

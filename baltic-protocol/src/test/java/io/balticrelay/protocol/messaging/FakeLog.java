@@ -43,6 +43,7 @@ final class FakeLog implements ChannelLog {
   boolean isReadFailing;
 
   int rangeReadCount;
+  int tagSearchCount;
 
   /** Runs at the start of {@link #findFloor}, which a real log executes on another thread. */
   Runnable floorSearchHook = () -> {};
@@ -416,6 +417,7 @@ final class FakeLog implements ChannelLog {
 
   @Override
   public FeedPosition findMessage(MemberId author, long minSequence, int tag) {
+    tagSearchCount++;
     return messages.values().stream()
         .filter(message -> message.post.getTag() == tag)
         .map(message -> message.position)
