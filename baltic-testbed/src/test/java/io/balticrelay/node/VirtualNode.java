@@ -14,6 +14,7 @@ import io.balticrelay.store.ChannelReader;
 import io.balticrelay.store.DiskStore;
 import io.balticrelay.store.MigrationListener;
 import io.balticrelay.store.SmallStores;
+import io.balticrelay.store.UnsyncedWrites;
 import io.balticrelay.testbed.simulator.engine.VirtualProcess;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -45,6 +46,7 @@ public final class VirtualNode {
       Transport transport,
       LongSupplier wallClockMillis,
       Predicate<Path> isUnreadable,
+      UnsyncedWrites unsyncedWrites,
       long seed) {
     Random random = new Random(seed);
     int segmentBytes = SEGMENT_BYTES[random.nextInt(SEGMENT_BYTES.length)];
@@ -80,6 +82,7 @@ public final class VirtualNode {
                 self,
                 segmentBytes,
                 isUnreadable,
+                unsyncedWrites,
                 protocolExecutor,
                 diskExecutor,
                 listener);

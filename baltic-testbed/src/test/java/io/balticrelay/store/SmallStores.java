@@ -16,13 +16,14 @@ public final class SmallStores {
       MemberId self,
       int segmentBytes,
       Predicate<Path> isUnreadable,
+      UnsyncedWrites unsyncedWrites,
       Executor protocolExecutor,
       Executor diskExecutor,
       MigrationListener listener)
       throws IOException {
     StoreLimits limits = new StoreLimits(segmentBytes, 2 * segmentBytes);
     return DiskStore.open(
-        new ReadErrorDisk(isUnreadable),
+        new ObservedDisk(isUnreadable, unsyncedWrites),
         directory,
         self,
         limits,

@@ -12,6 +12,7 @@ import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.membership.MembershipConfig.Reachability;
 import io.balticrelay.protocol.overlay.NatType;
 import io.balticrelay.protocol.port.StoreException;
+import io.balticrelay.store.UnsyncedWrites;
 import io.balticrelay.testbed.fleet.FileTrees;
 import io.balticrelay.testbed.simulator.engine.EventLoop;
 import io.balticrelay.testbed.simulator.engine.VirtualProcess;
@@ -64,6 +65,7 @@ final class Device {
   private final World world;
   private final EventLoop loop;
   private final Map<ModelChannel, Following> followings = new HashMap<>();
+  private UnsyncedWrites unsyncedWrites;
   private ModelStore backup;
   private VirtualProcess process;
   private VirtualNode virtualNode;
@@ -77,6 +79,7 @@ final class Device {
             index < REVOKED_KEY_INDEX ? index : index + 1,
             isContact() || world.drawChance(0.6) ? DeviceClass.LAPTOP : DeviceClass.PHONE);
     identity.saveIdentity(directory);
+    unsyncedWrites = new UnsyncedWrites(directory.toRealPath().resolve("store"));
     id = identity.getMemberId();
     credential = identity.getCredential();
     loop = world.engine.createLoop(toString());
@@ -155,6 +158,7 @@ final class Device {
             new SimulatedTransport(host, process, id, new WireTap(world, this)),
             this::getWallTimeMillis,
             path -> isUnreadable.test(path),
+            unsyncedWrites,
             world.random.nextLong());
     application.onProcessStarted();
   }
@@ -206,11 +210,26 @@ final class Device {
     world.traceStep("%s is killed", this);
     Path image = directory.resolveSibling(this + "-killed");
     copyTree(directory, image);
+    unsyncedWrites = unsyncedWrites.copyWrites();
     application.onProcessEnding();
     virtualNode.abortNode();
     endProcess();
     FileTrees.deleteTree(directory);
     Files.move(image, directory);
+  }
+
+  /** Kills the process, if it runs, and drops writes that the store has not synced. */
+  void losePower() throws IOException {
+    if (hasProcess()) {
+      killProcess();
+    }
+    world.traceStep("%s loses power", this);
+    unsyncedWrites.losePower(world.random);
+  }
+
+  /** Must follow a change of the stopped store's files, which a power loss would otherwise undo. */
+  void syncStoreFiles() throws IOException {
+    unsyncedWrites.syncAllFiles();
   }
 
   /** Releases the files at the end of a history. */
@@ -262,6 +281,7 @@ final class Device {
     if (usesBackup) {
       copyTree(getBackupDirectory(), directory.resolve("store"));
     }
+    syncStoreFiles();
     store.unsavedPosts.stream().forEach(post -> world.posts.get(post).mayBeReleased = true);
     store = usesBackup ? backup.copyStore() : new ModelStore();
     store.unsavedPosts.stream().forEach(post -> world.posts.get(post).isRestored = true);

@@ -121,6 +121,7 @@ final class DiskFaults {
         }
       }
     }
+    device.syncStoreFiles();
   }
 
   void injectTransientReadErrors(Device device) throws IOException {
@@ -196,6 +197,7 @@ final class DiskFaults {
           "%s has damage at byte %d of %s", device, position, getStore(device).relativize(file));
       bytes[position] = (byte) ~bytes[position];
       Files.write(file, bytes);
+      device.syncStoreFiles();
       device.getFollowing(channel).damagedMillis = world.getTimeMillis();
       requiredIndexFiles.add(
           file.resolveSibling(file.getFileName().toString().replace(".segment", ".index")));

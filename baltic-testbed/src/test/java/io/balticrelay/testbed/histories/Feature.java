@@ -27,14 +27,21 @@ enum Feature {
   LOST_STATE,
   LOST_DERIVED_FILES,
   READ_ERRORS,
-  SEGMENT_DAMAGE;
+  SEGMENT_DAMAGE,
+  /** A kill that also drops unsynced writes, of one device or of all at once. */
+  POWER_LOSS;
 
   /** Lower seeds draw no feature from {@link #APPOINTMENTS} on, so they keep their workloads. */
   static final long FIRST_EXTENDED_SEED = 1_000_000_000_000L;
 
+  /** Likewise for {@link #POWER_LOSS}. */
+  static final long FIRST_POWER_LOSS_SEED = 2_000_000_000_000L;
+
   static Set<Feature> getCandidates(long seed) {
     return seed < FIRST_EXTENDED_SEED
         ? EnumSet.range(RESTARTS, SHARED_CLOCK_ERROR)
-        : EnumSet.allOf(Feature.class);
+        : seed < FIRST_POWER_LOSS_SEED
+            ? EnumSet.range(RESTARTS, SEGMENT_DAMAGE)
+            : EnumSet.allOf(Feature.class);
   }
 }

@@ -71,6 +71,8 @@ final class Operations {
     addOperation(Feature.LOST_STATE, 2, diskFaults::deleteStateFiles);
     addOperation(Feature.LOST_DERIVED_FILES, 2, diskFaults::deleteDerivedFiles);
     addOperation(Feature.READ_ERRORS, 2, diskFaults::injectTransientReadErrors);
+    addOperation(Feature.POWER_LOSS, 2, Device::losePower);
+    addOperation(Feature.POWER_LOSS, 4, this::losePowerDuringPost);
   }
 
   private void addOperation(Feature feature, int weight, Operation operation) {
@@ -152,6 +154,26 @@ final class Operations {
     startPosts(device);
     world.runFor(world.drawLogUniform(100) - 1);
     device.killProcess();
+  }
+
+  private void losePowerDuringPost(Device author) throws IOException {
+    startPosts(author);
+    world.runFor(world.drawLogUniform(500) - 1);
+    double probability = world.drawElement(List.of(0.0, 0.3, 1.0), candidate -> true);
+    for (Device device : world.devices) {
+      if (device == author || world.drawChance(probability)) {
+        if (device.isRunning() && world.drawChance(0.3)) {
+          // The next process finds the unsynced writes, and must not count them as durable.
+          device.killProcess();
+          device.bringOnline();
+          world.runFor(world.drawLogUniform(1_000) - 1);
+        }
+        device.losePower();
+        if (world.drawChance(0.7)) {
+          device.bringOnline();
+        }
+      }
+    }
   }
 
   private void retryPost(Device device) {

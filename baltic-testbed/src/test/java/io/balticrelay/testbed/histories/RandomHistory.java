@@ -97,6 +97,9 @@ final class RandomHistory {
     world.channels.add(new ModelChannel(LegacyStore.UNFOLLOWED_CHANNEL, null));
     if (world.features.contains(Feature.MIGRATION)) {
       LegacyStore.installFixture(world, world.channels.get(0), world.channels.get(1));
+      for (Device device : world.devices) {
+        device.syncStoreFiles();
+      }
     }
     if (world.features.contains(Feature.SHARED_CLOCK_ERROR) && world.drawChance(0.5)) {
       long errorMillis = operations.drawClockError();

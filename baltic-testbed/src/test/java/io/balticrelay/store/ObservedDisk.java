@@ -12,24 +12,36 @@ import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.util.function.Predicate;
 
-/** Real files whose reads fail while {@code isUnreadable} accepts their path. */
-final class ReadErrorDisk extends Disk {
+/**
+ * Real files that report their writes and syncs, and whose reads fail while {@code isUnreadable}
+ * accepts their path.
+ */
+final class ObservedDisk extends Disk {
   private final Predicate<Path> isUnreadable;
 
-  ReadErrorDisk(Predicate<Path> isUnreadable) {
+  private final UnsyncedWrites unsyncedWrites;
+
+  ObservedDisk(Predicate<Path> isUnreadable, UnsyncedWrites unsyncedWrites) {
+    this.unsyncedWrites = unsyncedWrites;
     this.isUnreadable = isUnreadable;
   }
 
   @Override
   public FileChannel openFile(Path path, OpenOption... options) throws IOException {
-    return new ReadErrorChannel(path, super.openFile(path, options));
+    return new ObservedChannel(path, super.openFile(path, options));
   }
 
-  private final class ReadErrorChannel extends FileChannel {
+  @Override
+  public void moveFile(Path source, Path target) throws IOException {
+    super.moveFile(source, target);
+    unsyncedWrites.recordMove(source, target);
+  }
+
+  private final class ObservedChannel extends FileChannel {
     private final Path path;
     private final FileChannel file;
 
-    ReadErrorChannel(Path path, FileChannel file) {
+    ObservedChannel(Path path, FileChannel file) {
       this.path = path;
       this.file = file;
     }
@@ -54,11 +66,13 @@ final class ReadErrorDisk extends Disk {
 
     @Override
     public int write(ByteBuffer source, long position) throws IOException {
+      unsyncedWrites.recordWrite(path, file.size());
       return file.write(source, position);
     }
 
     @Override
     public int write(ByteBuffer source) throws IOException {
+      unsyncedWrites.recordWrite(path, file.size());
       return file.write(source);
     }
 
@@ -70,6 +84,7 @@ final class ReadErrorDisk extends Disk {
     @Override
     public void force(boolean includesMetadata) throws IOException {
       file.force(includesMetadata);
+      unsyncedWrites.recordSync(path);
     }
 
     @Override
@@ -79,6 +94,7 @@ final class ReadErrorDisk extends Disk {
 
     @Override
     public FileChannel truncate(long size) throws IOException {
+      unsyncedWrites.recordWrite(path, file.size());
       file.truncate(size);
       return this;
     }
