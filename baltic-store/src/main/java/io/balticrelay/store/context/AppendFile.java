@@ -1,5 +1,6 @@
 package io.balticrelay.store.context;
 
+import io.balticrelay.store.file.DirectoryEntries;
 import io.balticrelay.store.file.Disk;
 import io.balticrelay.store.file.FileCache;
 import java.io.Closeable;
@@ -30,7 +31,10 @@ public final class AppendFile implements Closeable {
   private volatile @Nullable Object fileKey;
 
   private volatile long syncedSize;
-  private boolean areDirectoriesSynced;
+
+  /** See {@link DirectoryEntries}. */
+  private volatile long entryVersion;
+
   private volatile boolean isClosed;
 
   /**
@@ -49,6 +53,14 @@ public final class AppendFile implements Closeable {
     this.path = path;
     this.size = size;
     this.syncedSize = syncedSize;
+    // A file's first sync includes its entry. Without an entry, a derived file is only rebuilt.
+    entryVersion =
+        syncedSize > 0 || (isDerived && size > 0)
+            ? DirectoryEntries.DURABLE
+            : context.entries().createVersion();
+    if (syncedSize > 0) {
+      context.entries().markDurable(path);
+    }
   }
 
   public long getSize() {
@@ -68,8 +80,9 @@ public final class AppendFile implements Closeable {
     requireUsableFile();
     if (size == 0 && !Files.exists(path)) {
       context.lock().requireIntactStore();
-      Files.createDirectories(Disk.getParent(path));
-      Files.createFile(path);
+      entryVersion = context.entries().createFile(path);
+    } else if (size == 0) {
+      entryVersion = context.entries().createVersion();
     }
     try (FileCache.OpenFile file = openFile()) {
       if (!isDerived && file.channel.size() < size) {
@@ -103,12 +116,8 @@ public final class AppendFile implements Closeable {
         throw new NoSuchFileException(path.toString(), null, "another program has replaced it");
       }
       context.lock().recordSync();
-      for (Path directory = Disk.getParent(path);
-          !areDirectoriesSynced;
-          directory = Disk.getParent(directory)) {
-        context.disk().syncDirectory(directory);
-        areDirectoriesSynced = directory.equals(context.getDirectory());
-      }
+      context.entries().syncEntry(path, entryVersion);
+      entryVersion = DirectoryEntries.DURABLE;
     } catch (IOException e) {
       syncFailure = e;
       throw e;

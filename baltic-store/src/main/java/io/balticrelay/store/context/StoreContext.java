@@ -4,6 +4,7 @@ import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.port.StoreException;
+import io.balticrelay.store.file.DirectoryEntries;
 import io.balticrelay.store.file.Disk;
 import io.balticrelay.store.file.FileCache;
 import io.balticrelay.store.file.GroupCommitter;
@@ -20,6 +21,7 @@ public record StoreContext(
     Disk disk,
     StoreLock lock,
     FileCache files,
+    DirectoryEntries entries,
     SpaceReserve reserve,
     PageCache pages,
     TickClock clock,

@@ -11,6 +11,7 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -21,10 +22,11 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Syncs a store's modified files on a sync thread. One round runs at a time, and all requests that
- * arrive during it share the next. A channel whose sync hangs leaves the rounds until that ends,
- * and only the requests that cover it wait. The device's files leave them likewise; every request
- * covers those, but readers still get the channels' messages. Confined to the protocol thread.
+ * Syncs a store's modified files concurrently, on disk threads. One round runs at a time, and all
+ * requests that arrive during it share the next. A channel whose sync hangs leaves the rounds until
+ * that ends, and only the requests that cover it wait. The device's files leave them likewise;
+ * every request covers those, but readers still get the channels' messages. Confined to the
+ * protocol thread.
  */
 public final class GroupCommitter {
   private static final int HUNG_TICK_COUNT = 6;
@@ -32,6 +34,9 @@ public final class GroupCommitter {
 
   /** Each blocks a thread. If more hang, the whole disk probably does. */
   private static final int MAX_HUNG_SYNC_COUNT = 8;
+
+  /** Concurrent syncs overlap their latency, and share the commits of a file system's journal. */
+  private static final int MAX_WORKER_COUNT = 8;
 
   private final Executor protocolExecutor;
   private final Executor diskExecutor;
@@ -122,11 +127,11 @@ public final class GroupCommitter {
   }
 
   public boolean isSyncHung(ChannelId channel) {
-    FileSync sync = runningRound == null ? null : runningRound.currentSync;
+
     // A hung sync that the round cannot leave, or of a device's file, delays every channel.
     return hungChannels.contains(channel)
         || isDeviceSyncHung()
-        || (sync != null && !sync.isSettled.get() && sync.tickCount >= HUNG_TICK_COUNT);
+        || (runningRound != null && runningRound.isStalled());
   }
 
   private boolean isDeviceSyncHung() {
@@ -141,10 +146,15 @@ public final class GroupCommitter {
       }
     }
     Round round = runningRound;
-    FileSync sync = round == null ? null : round.currentSync;
-    if (round == null || sync == null) {
-      return;
-    } else if (++sync.tickCount % REPORT_INTERVAL_TICK_COUNT == HUNG_TICK_COUNT) {
+    for (FileSync sync : round == null ? List.<FileSync>of() : round.syncs) {
+      if (sync.isRunning()) {
+        advanceTick(Objects.requireNonNull(round), sync);
+      }
+    }
+  }
+
+  private void advanceTick(Round round, FileSync sync) {
+    if (++sync.tickCount % REPORT_INTERVAL_TICK_COUNT == HUNG_TICK_COUNT) {
       reportHungSync(sync);
     }
     ChannelId channel = sync.file.getChannel();
@@ -156,7 +166,9 @@ public final class GroupCommitter {
       round.skippedChannels.add(channel);
       hasUnrequestedWrites = true;
       hungSyncs.add(sync);
-      runInBackground(round::syncFiles);
+      round.startWorker();
+    } else if (sync.tickCount == HUNG_TICK_COUNT) {
+      round.overdueSyncs.add(sync);
     }
   }
 
@@ -186,9 +198,9 @@ public final class GroupCommitter {
       round.syncs.add(new FileSync(file));
     }
     if (files.isEmpty()) {
-      scheduleTask(round.syncFiles());
+      round.runWorker();
     } else {
-      runInBackground(round::syncFiles);
+      diskExecutor.execute(round::syncFiles);
     }
   }
 
@@ -274,21 +286,50 @@ public final class GroupCommitter {
     final Set<@Nullable ChannelId> skippedChannels = new HashSet<>(hungChannels);
     final List<FileSync> syncs = new ArrayList<>();
     final AtomicInteger nextIndex = new AtomicInteger();
-    volatile @Nullable FileSync currentSync;
 
-    /** Runs on a sync thread, which another replaces if it hangs. Returns the continuation. */
-    Runnable syncFiles() {
-      while (nextIndex.get() < syncs.size()) {
-        FileSync sync = syncs.get(nextIndex.getAndIncrement());
-        currentSync = sync;
+    /** A worker whose sync hangs leaves its share of this count to its replacement. */
+    final AtomicInteger workerCount = new AtomicInteger(1);
+
+    /** The hung syncs that the round cannot leave. */
+    final List<FileSync> overdueSyncs = new ArrayList<>(0);
+
+    boolean isStalled() {
+      return !overdueSyncs.isEmpty() && overdueSyncs.stream().anyMatch(FileSync::isRunning);
+    }
+
+    /** Runs as the first worker, and starts the others. */
+    void syncFiles() {
+      int helperCount = Math.min(syncs.size(), MAX_WORKER_COUNT) - 1;
+      workerCount.addAndGet(helperCount);
+      for (int index = 0; index < helperCount; index++) {
+        startWorker();
+      }
+      runWorker();
+    }
+
+    void startWorker() {
+      if (!isClosed) {
+        diskExecutor.execute(this::runWorker);
+      }
+    }
+
+    /** The last worker to end finishes the round. */
+    void runWorker() {
+      for (int index = nextIndex.getAndIncrement();
+          index < syncs.size();
+          index = nextIndex.getAndIncrement()) {
+        FileSync sync = syncs.get(index);
         sync.syncFile();
         if (!sync.isSettled.compareAndSet(false, true)) {
           StoreException storeLoss = checkStore();
-          return () -> finishHungSync(sync, storeLoss);
+          scheduleTask(() -> finishHungSync(sync, storeLoss));
+          return;
         }
       }
-      StoreException storeLoss = checkStore();
-      return () -> finishRound(this, storeLoss);
+      if (workerCount.decrementAndGet() == 0) {
+        StoreException storeLoss = checkStore();
+        scheduleTask(() -> finishRound(this, storeLoss));
+      }
     }
   }
 
@@ -318,13 +359,19 @@ public final class GroupCommitter {
     @Nullable StoreException failure;
     int tickCount;
     boolean isDetached;
+    volatile boolean isStarted;
 
     FileSync(Syncable file) {
       this.file = file;
       this.commit = file.prepareCommit();
     }
 
+    boolean isRunning() {
+      return isStarted && !isSettled.get();
+    }
+
     void syncFile() {
+      isStarted = true;
       try {
         commit.syncWrites();
       } catch (IOException e) {

@@ -20,7 +20,6 @@ import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileSystemException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -87,14 +86,17 @@ final class CompactingLog implements Syncable, Closeable {
     this.copyCount = copyCount;
     this.minObsoleteBytes = minObsoleteBytes;
     this.state = state;
-    // After a process crash, the replayed updates are not durable until the next sync.
-    file = createFile(replayOrSetReadOnly(), 0);
+    long size = replayOrSetReadOnly();
+    // After a process crash, the updates after the last marker are not durable until the next sync.
+    file = createFile(size, markedBytes);
     try {
       context.files().rewriteBytes(path, markedBytes, updateEnd);
     } catch (IOException e) {
       isRewriteRequired = true;
     }
-    context.committer().markModified(this);
+    if (!isDurable()) {
+      context.committer().markModified(this);
+    }
   }
 
   /** Appends an update, which the caller then applies to the state. */
@@ -315,7 +317,7 @@ final class CompactingLog implements Syncable, Closeable {
         context.lock().requireIntactStore();
         long size;
         try {
-          Files.createDirectories(getDirectory());
+          context.entries().createDirectory(getDirectory());
           size = context.disk().writeReplacement(path, this::emitBlocks);
         } catch (IOException e) {
           if (!isOldFileUsable) {
@@ -328,9 +330,7 @@ final class CompactingLog implements Syncable, Closeable {
         isOldFileClosed = true;
         file.close();
         context.disk().installReplacement(path);
-        if (channel != null) {
-          context.disk().syncDirectory(context.getDirectory());
-        }
+        context.entries().syncDirectoryEntry(getDirectory());
         newSize = size;
       }
     }

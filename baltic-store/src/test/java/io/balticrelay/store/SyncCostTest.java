@@ -1,0 +1,103 @@
+package io.balticrelay.store;
+
+import static io.balticrelay.store.TestStore.CHANNEL;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.balticrelay.protocol.identity.ChannelId;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Counts the syncs that a round makes, since each can take 100 ms on a memory card. */
+class SyncCostTest {
+  private static final int CHANNEL_COUNT = 20;
+
+  private final List<TestMessage> feed = TestMessage.createTimedFeed(TestMessage.BOB, 2);
+  private final List<Path> syncedPaths = new ArrayList<>();
+
+  private TestStore store;
+
+  @BeforeEach
+  void openStore(@TempDir Path directory) throws IOException {
+    store = new TestStore(directory);
+    store.disk.syncListener = syncedPaths::add;
+  }
+
+  @AfterEach
+  void closeStore() throws IOException {
+    store.close();
+  }
+
+  private void writeEachChannel(int messageIndex) {
+    for (int index = 1; index <= CHANNEL_COUNT; index++) {
+      ChannelId channel = new ChannelId(index);
+      store
+          .store
+          .openLog(channel)
+          .appendRange(TestMessage.toRange(List.of(feed.get(messageIndex))));
+      store.store.getChannelState(channel).writeValue("key", new byte[] {(byte) messageIndex});
+    }
+  }
+
+  @Test
+  void newChannelsSyncEachDirectoryOnce() {
+    writeEachChannel(0);
+
+    assertThat(store.syncStore()).isNull();
+
+    assertThat(syncedPaths).doesNotHaveDuplicates().hasSize(3 * CHANNEL_COUNT + 1);
+  }
+
+  @Test
+  void restartSyncsNoUnchangedFileOrDirectory() throws IOException {
+    writeEachChannel(0);
+    store.store.writeState("key", new byte[1]);
+    store.syncStore();
+    store.restartStore();
+    syncedPaths.clear();
+
+    writeEachChannel(1);
+    assertThat(store.syncStore()).isNull();
+
+    assertThat(syncedPaths).hasSize(2 * CHANNEL_COUNT).noneMatch(Files::isDirectory);
+  }
+
+  @Test
+  void restartSyncsTheEntriesThatACrashHasLeftUnsynced() throws IOException {
+    store.store.getChannelState(CHANNEL).writeValue("key", new byte[1]);
+    store.restartStore();
+
+    store.store.getChannelState(CHANNEL).readValue("key");
+    store.syncStore();
+
+    assertThat(syncedPaths)
+        .containsExactly(
+            store.getLogDirectory().resolve("state"), store.getLogDirectory(), store.directory);
+  }
+
+  @Test
+  void slowSyncDelaysNoOtherSyncOfItsRound() {
+    writeEachChannel(0);
+    store.syncStore();
+    writeEachChannel(1);
+    syncedPaths.clear();
+    List<Integer> concurrentCounts = new ArrayList<>();
+    // The other threads run inside the first sync, which therefore has not returned.
+    store.disk.syncListener =
+        path -> {
+          store.disk.syncListener = syncedPaths::add;
+          store.runTasks();
+          concurrentCounts.add(syncedPaths.size());
+        };
+
+    assertThat(store.syncStore()).isNull();
+
+    assertThat(concurrentCounts).containsExactly(2 * CHANNEL_COUNT - 1);
+  }
+}
