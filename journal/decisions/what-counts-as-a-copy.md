@@ -9,6 +9,7 @@ expired archive was never copied, and replicas renewed expired messages. Each ha
 | --- | --- | --- |
 | Retirement | The request has the sender's floors. | Counts: newer posts offset pruned ones. |
 | Recruiting | Until the newest message expires. | Until the oldest does: a long-lived channel is never copied. |
+| That message's age | `LogAge`: the holding time, plus the age that a source reported for the same vector when the channel opened on their link. A recent signed clock caps it. | Its clock alone (built first): a test showed that a log with a wrong clock is never copied. A remaining duration: an extended policy voids it. Reporting only in requests: a replica that merges a longer archive would renew it. |
 | Version under a policy | The vector, and a count in which expired messages are held. | No count: an archive with a `since` floor, or pruned by an earlier policy, would be a copy. |
 | Unknown version | Matches nothing. Versions are registered in pages of 2,048. | No pages: every further archive would recruit each laptop that it meets. |
 | Full directory | Says so for 28 s after a drop, which also suspends the 20 s limit on discovery. | Only an inconclusive reply: that limit would settle the channel all the same. |
@@ -22,5 +23,3 @@ follower is not `caughtUp`; a faulty member can fill them.
 **Left open, by reading.** A retiring device sends one floor for each head, so a pruned branch of a forked feed can excuse a peer that has pruned a shorter,
 unexpired one. A device registers a sample of 16,384 of its archives, and the directory does not know of the rest.
 
-**Not applied yet.** [`log-age-and-segment-import.patch`](../log-age-and-segment-import.patch) copies a log whose newest clock is absent or a period off, and
-restores a renamed segment after later appends. It has their tests and the documentation of this rule. Delete it and this paragraph once it is applied.

@@ -6,4 +6,7 @@
 - **Missed at first.** An open log still measured 0 bytes, so an unfollow dropped it (`storage/renamed_segment_dropped_on_close`, by the storage tester, a model).
 - **Cost.** With a lasting bad sector, `doctor` reports an error and `retire` waits until a peer supplies a message or the file is deleted.
 - **Left open.** After an append at that position the renamed file is kept but not restored, so its messages must come from peers.
+- **Closed later.** `SegmentImporter` appends its records like a peer's, and deletes the file once they are synced. The restoration in place stays, because it
+  works at the opening and keeps the offsets. Cost: `retire` now waits until the file is readable, pruned or deleted, since an append says nothing of its content.
+  Six cases of `ReadErrorTest` failed before.
 - **Tests.** `ReadErrorTest.sizeOfClosedLogIncludesRenamedSegment` and `restoresRenamedSegmentWithoutRestart`.

@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A read error shows neither damage nor absence. */
@@ -531,6 +532,65 @@ class ReadErrorTest extends SmallStoreFixture {
     store.advanceTime(CheckSchedule.MAX_RETRY_TICK_COUNT);
 
     store.assertDelivered(feed.subList(0, messageCount));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, false", "0, true", "1, false", "1, true"})
+  void appendsRenamedSegmentAfterOtherMessages(int segmentIndex, boolean isRestarted)
+      throws IOException {
+    int messageCount = failFirstRecord(segmentIndex);
+    Path renamed = openLogAfterTimeout();
+    List<TestMessage> otherFeed = TestMessage.createTimedFeed(BOB, 21);
+    store.appendSingly(otherFeed);
+    if (isRestarted) {
+      store.restartStore();
+      store.getLog();
+    }
+    store.advanceTime(60);
+    boolean wasIncomplete = store.store.hasUnreadableEnd(CHANNEL);
+
+    store.disk.unreadableFile = null;
+    store.advanceTime(2 * CheckSchedule.MAX_RETRY_TICK_COUNT);
+
+    List<TestMessage> expected = new ArrayList<>(feed.subList(0, messageCount - 1));
+    expected.addAll(otherFeed);
+    expected.add(feed.get(messageCount - 1));
+    store.assertDelivered(expected);
+    assertThat(wasIncomplete).isTrue();
+    assertThat(store.store.hasUnreadableEnd(CHANNEL)).isFalse();
+    assertThat(renamed).doesNotExist();
+    store.restartStore();
+    store.assertDelivered(expected);
+  }
+
+  @Test
+  void repeatsNoMessageOfRenamedSegmentThatPeersHaveSupplied() throws IOException {
+    failFirstRecord(0);
+    Path renamed = openLogAfterTimeout();
+    store.appendSingly(feed);
+
+    store.disk.unreadableFile = null;
+    store.advanceTime(2 * CheckSchedule.MAX_RETRY_TICK_COUNT);
+
+    store.assertDelivered(feed);
+    assertThat(renamed).doesNotExist();
+  }
+
+  @Test
+  void keepsRenamedSegmentUntilItsMessagesAreSynced() throws IOException {
+    failFirstRecord(0);
+    Path renamed = openLogAfterTimeout();
+    List<TestMessage> otherFeed = TestMessage.createTimedFeed(BOB, 1);
+    store.appendSingly(otherFeed);
+
+    store.disk.unreadableFile = null;
+    store.disk.isSyncFailing = true;
+    store.advanceTime(3 * CheckSchedule.MAX_RETRY_TICK_COUNT);
+    assertThat(renamed).exists();
+    store.disk.isSyncFailing = false;
+    store.advanceTime(3 * CheckSchedule.MAX_RETRY_TICK_COUNT);
+
+    store.assertDelivered(List.of(otherFeed.get(0), feed.get(0)));
   }
 
   /** Ends the log with a segment of one unindexed, unreadable record. Returns the message count. */

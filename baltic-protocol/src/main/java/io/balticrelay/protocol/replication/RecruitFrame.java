@@ -2,6 +2,7 @@ package io.balticrelay.protocol.replication;
 
 import io.balticrelay.protocol.channel.ChannelFrame;
 import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.protocol.overlay.ArchiveVersion;
 import io.balticrelay.protocol.wire.FrameTypes;
 import io.balticrelay.protocol.wire.WireReader;
@@ -12,9 +13,12 @@ import io.balticrelay.protocol.wire.schema.ReplicationSchema;
  * Asks the receiver to become a replica. It accepts by opening the channel on the link.
  *
  * @param payloadBytes the size of the channel's history, for the receiver's quota
- * @param archiveHash for {@link Kind#ARCHIVE}, the sender's {@link ArchiveVersion#hash}
+ * @param archiveHash for {@link Kind#ARCHIVE}, the sender's {@link ArchiveVersion#hash}; for {@link
+ *     Kind#AGE}, the hash of its version vector
+ * @param ageMillis for {@link Kind#AGE}, the time since the newest message of that vector
  */
-public record RecruitFrame(ChannelId channel, long payloadBytes, Kind kind, long archiveHash)
+public record RecruitFrame(
+    ChannelId channel, long payloadBytes, Kind kind, long archiveHash, long ageMillis)
     implements ChannelFrame {
   /** The reason for a request, or the answer to one. */
   public enum Kind {
@@ -27,7 +31,9 @@ public record RecruitFrame(ChannelId channel, long payloadBytes, Kind kind, long
     /** Like {@link #AVAILABILITY}, from a replica that sees no follower. */
     UNFOLLOWED,
     /** Like {@link #UNFOLLOWED}, from an archive. A member with the same version refuses. */
-    ARCHIVE
+    ARCHIVE,
+    /** No request. Reports the {@link LogAge} that a copy of the sender's log inherits. */
+    AGE
   }
 
   public RecruitFrame(ChannelId channel, long payloadBytes) {
@@ -35,7 +41,7 @@ public record RecruitFrame(ChannelId channel, long payloadBytes, Kind kind, long
   }
 
   public RecruitFrame(ChannelId channel, long payloadBytes, Kind kind) {
-    this(channel, payloadBytes, kind, ArchiveVersion.UNKNOWN_HASH);
+    this(channel, payloadBytes, kind, ArchiveVersion.UNKNOWN_HASH, 0);
   }
 
   public static RecruitFrame readFrom(ChannelId channel, WireReader reader) {
@@ -44,7 +50,8 @@ public record RecruitFrame(ChannelId channel, long payloadBytes, Kind kind, long
         channel,
         WireReader.requireRange("payloadBytes", fields.getPayloadBytes(), 0, Long.MAX_VALUE),
         WireReader.decodeEnum(fields.getKindValue(), Kind.values()),
-        fields.getArchiveHash());
+        fields.getArchiveHash(),
+        WireReader.requireRange("ageMillis", fields.getAgeMillis(), 0, MessageHeader.MAX_CLOCK));
   }
 
   @Override
@@ -59,6 +66,7 @@ public record RecruitFrame(ChannelId channel, long payloadBytes, Kind kind, long
             .setPayloadBytes(payloadBytes)
             .setKindValue(WireWriter.encodeEnum(kind))
             .setArchiveHash(archiveHash)
+            .setAgeMillis(ageMillis)
             .build());
   }
 }

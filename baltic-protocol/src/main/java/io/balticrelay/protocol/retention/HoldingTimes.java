@@ -104,6 +104,22 @@ public final class HoldingTimes {
     return 0;
   }
 
+  /**
+   * Returns how long the newest message has been held. It counts downtime that no neighbor has
+   * confirmed yet, and so must not cause a deletion.
+   *
+   * @throws StoreException if the log is unreadable
+   */
+  public long estimateNewestHoldingMillis() {
+    int messageHash = hashMessagesBefore(store.openLog(channel).getAppendPosition());
+    for (Checkpoint checkpoint : checkpoints) {
+      if (checkpoint.messageHash() == messageHash) {
+        return clock.estimateReading().getMillisSince(checkpoint.time());
+      }
+    }
+    return 0;
+  }
+
   /** Records that the log now ends at {@code position}. Costs little if that has not changed. */
   void recordPosition(long position) {
     HoldingClock.Reading now = clock.getReading();

@@ -62,6 +62,7 @@ public final class DiskChannelLog implements ChannelLog, Syncable, Closeable {
   private final ChannelId channel;
   private final StoreContext context;
   private final long initialOffset;
+  private final SegmentImporter importer;
   private volatile OpenLog log;
   private volatile boolean isClosed;
   private Predicate<FeedFloor> isHiddenFloor = floor -> false;
@@ -90,6 +91,7 @@ public final class DiskChannelLog implements ChannelLog, Syncable, Closeable {
     this.context = context;
     log = OpenLog.recoverLog(channel, context, this::requestCommit, progressListener);
     initialOffset = log.getDurableEnd().lastOffset();
+    importer = new SegmentImporter(context, this);
     log.startUpkeep();
   }
 
@@ -533,6 +535,7 @@ public final class DiskChannelLog implements ChannelLog, Syncable, Closeable {
   /** Called once a second. */
   public void runMaintenance() {
     log.runMaintenance();
+    importer.runMaintenance();
     if (isRecoveryPending && !isRecoveryRunning) {
       context.committer().requestCommit(this);
     }

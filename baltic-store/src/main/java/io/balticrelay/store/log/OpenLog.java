@@ -34,6 +34,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -85,11 +86,13 @@ public final class OpenLog implements Closeable {
   private boolean hasReplacedCheckpoint;
   private @Nullable IOException checkpointFailure;
 
-  /** The renamed segment that continued the log at its opening, until it is deleted. */
-  private @Nullable Path unreadableEnd;
+  /** The renamed segments whose messages the log may lack. Thread-safe. */
+  private final List<Path> renamedSegments;
+
+  /** The one of {@link #renamedSegments} that continued the log at its opening. */
+  private final @Nullable Path restorableSegment;
 
   private final long openingEndPosition;
-  private boolean isEndCheckRunning;
 
   /** The consecutive ticks in which an acknowledgement has waited for the opening check. */
   private long checkWaitTickCount;
@@ -146,7 +149,9 @@ public final class OpenLog implements Closeable {
     durableEnd = index.getEnd();
     checkSchedule = new CheckSchedule(directory, durableEnd.position());
     openingEndPosition = durableEnd.position();
-    unreadableEnd = LogRecovery.findRestorableFile(directory, checkpoint.end());
+    renamedSegments =
+        new CopyOnWriteArrayList<>(UnreadableSegments.listRenamedFiles(directory.getPath()));
+    restorableSegment = LogRecovery.findRestorableFile(directory, checkpoint.end());
     index.buildVector();
     checkSuspectSegments();
     directory.deleteSegmentsBefore(checkpoint.floor().position(), context.files());
@@ -303,7 +308,7 @@ public final class OpenLog implements Closeable {
 
   /** Writes and indexes a record that {@code FeedMatcher} has planned, or a floor. */
   void appendRecord(RecordHeader header, @Nullable VerifiedRange range) throws IOException {
-    if (isClosed || isRecoveryRequired) {
+    if (!isWritable()) {
       throw new IOException("the log is closed, or is waiting for its recovery");
     }
     if (checkpointFailure != null && index.getMemtableCount() > MAX_MEMTABLE_COUNT) {
@@ -368,9 +373,6 @@ public final class OpenLog implements Closeable {
       pruningEndPosition = 0;
       updateIndex(() -> pruneBefore(position));
     }
-    if (context.clock().getTickCount() % CheckSchedule.MAX_RETRY_TICK_COUNT == 0) {
-      checkUnreadableEnd();
-    }
     if (context.clock().getTickCount() % FLOOR_RETRY_TICK_COUNT == 0
         && checkpointFailure != null
         && !isCheckpointRunning
@@ -427,38 +429,29 @@ public final class OpenLog implements Closeable {
   }
 
   public boolean hasUnreadableEnd() {
-    return unreadableEnd != null && index.getEnd().position() == openingEndPosition;
+    return !renamedSegments.isEmpty();
   }
 
-  /** Requests a recovery, which restores {@link #unreadableEnd}, if that file is readable. */
-  private void checkUnreadableEnd() {
-    Path path = unreadableEnd;
-    if (path == null || !hasUnreadableEnd() || isEndCheckRunning || isClosed) {
-      return;
+  List<Path> getRenamedSegments() {
+    return renamedSegments;
+  }
+
+  void deleteRenamedSegment(Path path) {
+    context.files().deleteFile(path);
+    renamedSegments.remove(path);
+  }
+
+  boolean isWritable() {
+    return !isClosed && !isRecoveryRequired;
+  }
+
+  /** Requests a recovery that renames {@code path} back, unless a record has taken its position. */
+  boolean tryRestoreSegment(Path path) {
+    if (!path.equals(restorableSegment) || index.getEnd().position() != openingEndPosition) {
+      return false;
     }
-    isEndCheckRunning = true;
-    context
-        .committer()
-        .runInBackground(
-            () -> {
-              boolean isDeleted = Files.notExists(path);
-              boolean isReadable = UnreadableSegments.isReadable(context.files(), path);
-              return () -> {
-                isEndCheckRunning = false;
-                if (isDeleted) {
-                  unreadableEnd = null;
-                } else if (isReadable && hasUnreadableEnd()) {
-                  requestRecovery(new IOException(path + " is readable again"));
-                } else if (hasUnreadableEnd()) {
-                  context.reportFailure(
-                      "read messages",
-                      directory.getPath(),
-                      new IOException(
-                          path.getFileName()
-                              + " is unreadable; delete it to abandon its messages"));
-                }
-              };
-            });
+    requestRecovery(new IOException(path + " is readable again"));
+    return true;
   }
 
   /** Implements {@link ChannelLog#pruneBefore}. */

@@ -237,10 +237,12 @@ public final class SegmentDirectory {
     return suspects;
   }
 
-  /** Returns the size of the segments before compression, including a renamed last one. */
+  /** Returns the size of the segments before compression, including the renamed ones. */
   public long measureSegments() throws IOException {
-    Path renamed = UnreadableSegments.findLastRenamedFile(getSegmentPath(segments.lastKey()));
-    long byteCount = renamed == null ? 0 : Disk.readFileBytes(renamed);
+    long byteCount = 0;
+    for (Path renamed : UnreadableSegments.listRenamedFiles(path)) {
+      byteCount += Disk.readFileBytes(renamed);
+    }
     for (Map.Entry<Long, StoredSegment> segment : segments.entrySet()) {
       long fileBytes = Disk.readFileBytes(segment.getValue().getPath());
       Long end = segments.higherKey(segment.getKey());
@@ -256,9 +258,11 @@ public final class SegmentDirectory {
   }
 
   public void deleteSegmentsBefore(long startPosition, FileCache files) {
+    if (segments.firstKey() < startPosition) {
+      UnreadableSegments.deleteFilesBefore(files, getSegmentPath(startPosition));
+    }
     for (long start : segments.headMap(startPosition).keySet()) {
       segments.remove(start);
-      UnreadableSegments.deleteRenamedFiles(files, getSegmentPath(start));
       for (String suffix :
           List.of(
               DAMAGE_SUFFIX,

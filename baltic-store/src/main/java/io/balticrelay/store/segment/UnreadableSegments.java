@@ -6,6 +6,10 @@ import io.balticrelay.store.file.FileCache;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class UnreadableSegments {
   private static final int READ_CHUNK_BYTES = 1 << 16;
+  private static final Pattern RENAMED_FILE_NAME =
+      Pattern.compile("\\p{XDigit}+\\.segment-unreadable-\\d+");
 
   private UnreadableSegments() {}
 
@@ -36,11 +42,13 @@ public final class UnreadableSegments {
     return fileCount == 0 ? null : getRenamedPath(segment, fileCount - 1);
   }
 
-  /** Deletes the renamed files of the pruned {@code segment}, whose payloads have expired. */
-  static void deleteRenamedFiles(FileCache files, Path segment) {
+  /** Deletes the renamed files before {@code firstSegment}, whose payloads have expired. */
+  static void deleteFilesBefore(FileCache files, Path firstSegment) {
     try {
-      for (int index = countRenamedFiles(segment) - 1; index >= 0; index--) {
-        files.deleteFile(getRenamedPath(segment, index));
+      for (Path path : listRenamedFiles(Disk.getParent(firstSegment))) {
+        if (path.compareTo(firstSegment) < 0) {
+          files.deleteFile(path);
+        }
       }
     } catch (IOException expected) {
       // As after a failed deletion, the files only take space.
@@ -57,7 +65,7 @@ public final class UnreadableSegments {
     }
   }
 
-  public static boolean isReadable(FileCache files, Path path) {
+  private static boolean isReadable(FileCache files, Path path) {
     try {
       long fileBytes = Disk.readFileBytes(path);
       for (long position = 0; position < fileBytes; position += READ_CHUNK_BYTES) {
@@ -69,6 +77,18 @@ public final class UnreadableSegments {
     } finally {
       files.evictFiles(path);
     }
+  }
+
+  /** Returns the renamed files in {@code directory}, by position. */
+  static List<Path> listRenamedFiles(Path directory) throws IOException {
+    List<Path> paths = new ArrayList<>();
+    for (String name : Disk.listFileNames(directory)) {
+      if (RENAMED_FILE_NAME.matcher(name).matches()) {
+        paths.add(directory.resolve(name));
+      }
+    }
+    Collections.sort(paths);
+    return paths;
   }
 
   private static int countRenamedFiles(Path segment) throws IOException {
