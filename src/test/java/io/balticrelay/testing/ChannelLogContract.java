@@ -99,6 +99,24 @@ public abstract class ChannelLogContract {
   }
 
   @Test
+  void findsTheFloorOfEachChain() {
+    VerifiedRange missing = createRange(null, 1, 2);
+    VerifiedRange successor = createRange(missing, 3);
+    VerifiedRange fork = createRange(null, 4, 5, 6, 7);
+    getLog()
+        .addFloor(
+            new FeedFloor(CREDENTIAL, 2, missing.getLastHash(), 2)
+                .withReason(FeedFloor.Reason.PRUNED),
+            false);
+    appendRanges(successor, fork);
+
+    assertThat(getLog().findChainFloor(successor.getEnd()).getPosition())
+        .isEqualTo(missing.getEnd());
+    assertThat(getLog().findChainFloor(fork.getEnd())).isNull();
+    assertThat(getLog().findChainFloor(missing.getEnd())).isNull();
+  }
+
+  @Test
   void endsEachReadAtAStoredSignature() {
     VerifiedRange first = createRange(null, 1, 2, 3);
     VerifiedRange second = createRange(first, 4, 5);

@@ -16,6 +16,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The device stream's order of messages whose predecessors a floor of {@code since} hides. */
 class FloorOrderTest {
@@ -92,6 +94,26 @@ class FloorOrderTest {
     }
 
     assertThat(timestamps).containsExactly(sinceMillis + 900, sinceMillis + 3);
+  }
+
+  /** The two cases differ only in the excluded messages, which no stream may wait for. */
+  @ParameterizedTest
+  @CsvSource({"chat, 900, jobs, 3", "jobs, 3, chat, 900"})
+  void ordersMessagesOfAnEarlierReleaseAboveStoredFloorsByTheirTimestamps(
+      String firstChannel, long firstTimestamp, String secondChannel, long secondTimestamp)
+      throws Exception {
+    author.signMessages(firstChannel, 1);
+    author.signWithoutDependencies(firstChannel, firstTimestamp);
+    author.signMessages(secondChannel, 1);
+    author.signWithoutDependencies(secondChannel, secondTimestamp);
+    for (String channel : List.of("chat", "jobs")) {
+      author.storeExcludedFloor(channel, 0);
+      author.storeLastRange(channel);
+      assertThat(author.getRanges(channel).get(1).range().posts().get(0).header().dependencies())
+          .isEmpty();
+    }
+
+    assertThat(readDeviceStream()).containsExactly("3", "900");
   }
 
   @Test

@@ -71,6 +71,22 @@ class BackfillTest extends SmallStoreFixture {
     assertOffsets("gap, 3, 100 BACKFILL, 101 RECOVERED");
   }
 
+  /** Nothing links either message to the floor's hash, and their times are equal. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void givesAncestorAndBackdatedForkTheSameAnswer(boolean isFork) throws IOException {
+    addFloor(Reason.PRUNED, false);
+    store.appendSingly(feed.subList(2, 3));
+    TestMessage late = isFork ? TestMessage.createAt(CAROL, null, 100, 1) : feed.get(0);
+
+    store.appendSingly(List.of(late));
+
+    assertOffsets("3, gap, " + late.post().id() + " BACKFILL");
+    assertThat(store.getReader().readHistory(null, 99, 99_999).messages())
+        .extracting(StoredMessage::postId)
+        .containsExactly(3L, late.post().id());
+  }
+
   @Test
   void reportsGapBetweenPartOfHistoryAndSuccessorOfFloor() throws IOException {
     addFloor(Reason.PRUNED, false);

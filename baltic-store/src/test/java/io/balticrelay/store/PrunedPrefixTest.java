@@ -61,7 +61,9 @@ class PrunedPrefixTest extends SmallStoreFixture {
 
     store.appendSingly(List.of(feed.get(0), TestMessage.createAt(CAROL, feed.get(0), 100, 2)));
 
-    assertThat(readPostIds(10)).isEqualTo(hasTombstones ? List.of(100L) : List.of());
+    assertThat(readPostIds(10)).isEqualTo(hasTombstones ? List.of(100L) : List.of(1L, 100L));
+    assertThat(store.getReader().read(10, 99, 99_999))
+        .allMatch(message -> (message.arrival() == Arrival.BACKFILL) != hasTombstones);
     assertThat(store.getReader().readHistory(null, 99, 99_999).messages())
         .extracting(StoredMessage::postId)
         .contains(100L);
@@ -257,7 +259,6 @@ class PrunedPrefixTest extends SmallStoreFixture {
 
   private List<Long> readPostIds(long afterOffset) {
     return store.getReader().read(afterOffset, 99, 99_999).stream()
-        .filter(message -> message.arrival() != Arrival.BACKFILL)
         .map(StoredMessage::postId)
         .toList();
   }

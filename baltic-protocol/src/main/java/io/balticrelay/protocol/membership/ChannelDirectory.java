@@ -41,7 +41,7 @@ final class ChannelDirectory {
 
   private record Archive(
       long id,
-      List<ChannelId> channels,
+      Set<ChannelId> channels,
       Map<ChannelId, ArchiveVersion> versions,
       Route route,
       long expiryMillis) {}
@@ -54,6 +54,10 @@ final class ChannelDirectory {
   private final Map<ChannelId, List<Component>> componentsByChannel = new HashMap<>();
   private final Map<MemberId, Archive> archivesByMember = new HashMap<>();
   private final Map<ChannelId, Set<MemberId>> archiversByChannel = new HashMap<>();
+
+  /** The members that have registered only some pages of their archived channels. */
+  private final Set<MemberId> partialArchivers = new HashSet<>();
+
   private int archivedChannelCount;
   private long nextSweepMillis;
 
@@ -152,7 +156,7 @@ final class ChannelDirectory {
     return new SearchReply(
         scope,
         path,
-        !isFull && election.isStable(scope, getConclusiveMillis()),
+        !isFull && partialArchivers.isEmpty() && election.isStable(scope, getConclusiveMillis()),
         isFull,
         !hasArchive,
         channels,
@@ -262,32 +266,42 @@ final class ChannelDirectory {
     return self.pickSample(entries, MAX_REPLY_ENTRY_COUNT);
   }
 
-  /** Returns false if {@code archive} has an unknown id and no channels. */
+  /** Returns false if the origin must send a further page of the channels of {@code archive}. */
   private boolean registerArchive(Search.Archive archive, Route route) {
     if (archive.id() == Search.Archive.NO_ID) {
       return true;
     }
     MemberId member = route.member().id();
     Archive previous = archivesByMember.get(member);
-    List<ChannelId> channels = archive.channels();
+    Set<ChannelId> channels = new LinkedHashSet<>();
     Map<ChannelId, ArchiveVersion> versions = new HashMap<>();
     if (previous != null && previous.id() == archive.id()) {
       versions = previous.versions();
       channels = previous.channels();
-    } else if (channels.isEmpty()) {
+    } else if (archive.channels().isEmpty()) {
       return false;
     } else {
       removeArchive(member);
-      if (archivedChannelCount + channels.size() > MAX_ENTRY_COUNT) {
+    }
+    if (!archive.channels().isEmpty()) {
+      long channelCount = (long) archive.channels().size() + archive.omittedCount();
+      if (archivedChannelCount + channelCount - channels.size() > MAX_ENTRY_COUNT
+          || channels.size() > channelCount) {
+        removeArchive(member);
         fullUntilMillis = self.getTimeMillis() + ENTRY_LIFETIME_MILLIS;
         return true;
       }
-      archivedChannelCount += channels.size();
-      channels.forEach(
-          channel ->
-              archiversByChannel
-                  .computeIfAbsent(getArchiveKey(channel), unused -> new LinkedHashSet<>(2))
-                  .add(member));
+      for (ChannelId channel : archive.channels()) {
+        archivedChannelCount += channels.add(channel) ? 1 : 0;
+        archiversByChannel
+            .computeIfAbsent(getArchiveKey(channel), unused -> new LinkedHashSet<>(2))
+            .add(member);
+      }
+      if (channels.size() < channelCount) {
+        partialArchivers.add(member);
+      } else {
+        partialArchivers.remove(member);
+      }
     }
     for (ArchiveVersion version : archive.versions()) {
       if (versions.size() < channels.size() || versions.containsKey(version.channel())) {
@@ -298,7 +312,7 @@ final class ChannelDirectory {
         member,
         new Archive(
             archive.id(), channels, versions, route, self.getTimeMillis() + ENTRY_LIFETIME_MILLIS));
-    return true;
+    return !partialArchivers.contains(member);
   }
 
   /**
@@ -310,6 +324,7 @@ final class ChannelDirectory {
   }
 
   private void removeArchive(MemberId member) {
+    partialArchivers.remove(member);
     Archive archive = archivesByMember.remove(member);
     if (archive == null) {
       return;

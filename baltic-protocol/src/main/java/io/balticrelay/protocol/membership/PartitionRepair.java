@@ -205,7 +205,7 @@ final class PartitionRepair {
   }
 
   void setArchiveVersions(List<ArchiveVersion> versions) {
-    archive = new Search.Archive(archive.id(), archive.channels(), versions);
+    archive = new Search.Archive(archive.id(), archive.channels(), 0, versions);
   }
 
   List<ChannelId> takeScarceArchives() {
@@ -235,6 +235,7 @@ final class PartitionRepair {
         new Search.Archive(
             channels.isEmpty() ? Search.Archive.NO_ID : self.getRandom().nextLong() | 1,
             channels,
+            0,
             archive.versions());
     directories.forEach(DirectoryClient::restartArchive);
   }
@@ -491,6 +492,7 @@ final class PartitionRepair {
     private final Registration archiveRegistration = new Registration();
     private final Set<ChannelId> withdrawnChannels = new LinkedHashSet<>();
     private boolean needsArchivedChannels;
+    private int pageEndIndex;
 
     /** The versions in the unanswered registration. Its retries repeat them. */
     private List<ArchiveVersion> sentVersions = List.of();
@@ -513,6 +515,14 @@ final class PartitionRepair {
       archiveRegistration.restart();
       needsArchivedChannels = true;
       registeredVersions.clear();
+    }
+
+    /** Cycles through the archived channels, so that a lost page is repeated. */
+    private List<ChannelId> takeNextPage() {
+      int channelCount = archive.channels().size();
+      int startIndex = pageEndIndex < channelCount ? pageEndIndex : 0;
+      pageEndIndex = Math.min(channelCount, startIndex + Search.Archive.MAX_CHANNEL_COUNT);
+      return archive.channels().subList(startIndex, pageEndIndex);
     }
 
     private List<ArchiveVersion> listUnregisteredVersions() {
@@ -574,15 +584,13 @@ final class PartitionRepair {
         if (attemptCount == 0) {
           sentVersions = listUnregisteredVersions();
         }
-        List<ChannelId> channels =
-            needsArchivedChannels
-                ? self.pickSample(archive.channels(), Search.Archive.MAX_CHANNEL_COUNT)
-                : List.of();
+        List<ChannelId> channels = needsArchivedChannels ? takeNextPage() : List.of();
+        int omittedCount = channels.isEmpty() ? 0 : archive.channels().size() - channels.size();
         sendSearch(
             List.of(),
             false,
             attemptCount,
-            new Search.Archive(archive.id(), channels, sentVersions));
+            new Search.Archive(archive.id(), channels, omittedCount, sentVersions));
       } else if (!withdrawnChannels.isEmpty()) {
         sendSearch(List.of(), false, 0, Search.Archive.NONE);
       }
@@ -640,7 +648,9 @@ final class PartitionRepair {
         }
         archiveRegistration.attemptCount = 0;
         archiveRegistration.dueMillis =
-            isRegistered || reply.isFull() ? refreshMillis : retryMillis;
+            isRegistered || (reply.isFull() && !needsArchivedChannels)
+                ? refreshMillis
+                : retryMillis;
       }
       for (ChannelId channel : reply.channels()) {
         Discovery discovery = discoveries.get(channel);

@@ -48,12 +48,14 @@ public record Search(
    *
    * @param id new whenever the channels change or the origin reconnects; {@link #NO_ID} without
    *     logs
-   * @param channels empty if the directory should have them under {@code id}
+   * @param channels one page of them, or none if the directory should have all under {@code id}
+   * @param omittedCount the number of channels in the other pages
    * @param versions the versions that the directory lacks under {@code id}, or a part of them
    */
-  record Archive(long id, List<ChannelId> channels, List<ArchiveVersion> versions) {
+  record Archive(
+      long id, List<ChannelId> channels, int omittedCount, List<ArchiveVersion> versions) {
     static final long NO_ID = 0;
-    static final Archive NONE = new Archive(NO_ID, List.of(), List.of());
+    static final Archive NONE = new Archive(NO_ID, List.of(), 0, List.of());
     static final int MAX_CHANNEL_COUNT = 16_384;
     static final int MAX_VERSION_COUNT = 2_048;
   }
@@ -86,6 +88,8 @@ public record Search(
             fields.getArchiveId(),
             WireReader.decodePacked(
                 fields.getArchivedChannels(), Archive.MAX_CHANNEL_COUNT, ChannelId::readFrom),
+            WireReader.requireCount(
+                "omitted_channel_count", fields.getOmittedChannelCount(), Integer.MAX_VALUE),
             WireReader.decodePacked(
                 fields.getArchiveVersions(), Archive.MAX_VERSION_COUNT, ArchiveVersion::readFrom)));
   }
@@ -119,6 +123,7 @@ public record Search(
             .setAcceptsNearbyCarriers(acceptsNearbyCarriers)
             .setWithdrawnChannels(WireWriter.encodePacked(withdrawnChannels, ChannelId::writeTo))
             .setArchiveId(archive.id())
+            .setOmittedChannelCount(archive.omittedCount())
             .setArchivedChannels(WireWriter.encodePacked(archive.channels(), ChannelId::writeTo))
             .setArchiveVersions(
                 WireWriter.encodePacked(archive.versions(), ArchiveVersion::writeTo));

@@ -206,6 +206,14 @@ public interface ChannelLog {
   List<FeedFloor> getFloors(MemberId author);
 
   /**
+   * Returns the floor at which the held chain to {@code position} starts. Returns null if that is
+   * the feed's first message, or if the log does not hold {@code position}.
+   *
+   * @throws StoreException if a read fails
+   */
+  @Nullable FeedFloor findChainFloor(FeedPosition position);
+
+  /**
    * Returns the floors of all feeds that {@link #addFloor} has added and pruning has not raised.
    */
   List<FeedFloor> getOpenFloors();

@@ -103,4 +103,25 @@ class ChannelDirectoryTest {
 
     assertThat(holder.takeScarceArchives()).containsExactly(lastChannel);
   }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 40_000, 65_536})
+  void settlesFollowerOnlyAfterItVisitsAnArchiveBeyondTheLimitOfOneSearch(int channelIndex) {
+    TestMember follower = members.get(0);
+    TestMember holder =
+        members.subList(1, 40).stream()
+            .filter(member -> !follower.getPeers().contains(member.id))
+            .findFirst()
+            .orElseThrow();
+    List<ChannelId> channels = createChannels("c", 4 * Search.Archive.MAX_CHANNEL_COUNT + 1);
+    ChannelId channel = channels.stream().sorted().toList().get(channelIndex);
+    holder.membership.setArchivedChannels(channels);
+    network.runFor(1000);
+    follower.events.clear();
+
+    follower.membership.setCarriedChannels(List.of(channel));
+    network.runUntil(() -> follower.membership.isSettled(channel), 15_000);
+
+    assertThat(follower.events).contains("frame " + holder.id);
+  }
 }

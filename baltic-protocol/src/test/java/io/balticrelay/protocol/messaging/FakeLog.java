@@ -107,8 +107,16 @@ final class FakeLog implements ChannelLog {
     this.callbackExecutor = callbackExecutor;
   }
 
-  /** Returns the ids of the delivered posts in append order. */
+  /** Returns the ids of the posts that have offsets, backfill included, in append order. */
   List<Long> getPostIds() {
+    return messages.values().stream()
+        .filter(message -> message.isDelivered && !message.isHidden)
+        .map(message -> message.post.id())
+        .toList();
+  }
+
+  /** Returns the ids of the posts that a default stream has. */
+  List<Long> getStreamedIds() {
     return messages.values().stream()
         .filter(message -> message.isDelivered && !message.isHidden && !message.isBackfill)
         .map(message -> message.post.id())
@@ -469,6 +477,11 @@ final class FakeLog implements ChannelLog {
           list -> list.removeIf(head -> floor.isPruned() && head.sequence() < floor.sequence()));
     }
     return true;
+  }
+
+  @Override
+  public FeedFloor findChainFloor(FeedPosition position) {
+    return contains(position) ? floors.get(getChain(position, 1).getFirst().previous) : null;
   }
 
   @Override

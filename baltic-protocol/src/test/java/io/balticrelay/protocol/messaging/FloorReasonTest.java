@@ -129,7 +129,7 @@ class FloorReasonTest extends RetentionFleet {
     fleet.linkDevices(phone, lateHolder);
     fleet.advanceTime(20_000);
 
-    assertThat(phone.getLog().getPostIds()).isEqualTo(recentIds);
+    assertThat(phone.getLog().getStreamedIds()).isEqualTo(recentIds);
     assertThat(phone.getLog().getBackfillIds()).hasSize(3);
     assertThat(phone.getStatus().isCaughtUp()).isTrue();
   }
@@ -685,7 +685,7 @@ class FloorReasonTest extends RetentionFleet {
     fleet.linkDevices(phone, lateHolder);
     fleet.advanceTime(10_000);
 
-    assertThat(phone.getLog().getPostIds()).hasSize(2);
+    assertThat(phone.getLog().getStreamedIds()).hasSize(2);
     assertThat(phone.getLog().getBackfillIds()).hasSize(3);
   }
 
@@ -704,7 +704,8 @@ class FloorReasonTest extends RetentionFleet {
     fleet.linkDevices(phone, lateHolder);
     fleet.advanceTime(20_000);
 
-    assertThat(phone.getLog().getPostIds()).isEqualTo(recentIds);
+    assertThat(phone.getLog().getStreamedIds()).isEqualTo(recentIds);
+    assertThat(phone.getLog().getBackfillIds()).hasSize(3);
   }
 
   @Test

@@ -250,7 +250,8 @@ class HistoryFetchTest extends RetentionFleet {
     fleet.linkDevices(phone, holder);
     fleet.advanceTime(10_000);
 
-    assertThat(phone.getLog().getPostIds()).isSorted();
+    assertThat(phone.getLog().getStreamedIds()).containsExactly(4L, 5L);
+    assertThat(phone.getLog().getBackfillIds()).containsExactly(1L, 2L, 3L);
     assertThat(phone.getLog().getBackfillIds()).hasSize(3).isSorted();
   }
 
@@ -483,7 +484,8 @@ class HistoryFetchTest extends RetentionFleet {
     fleet.linkDevices(phone, holder);
     fleet.advanceTime(10_000);
 
-    assertThat(phone.getLog().getPostIds()).containsAll(newIds).isSorted();
+    assertThat(phone.getLog().getStreamedIds()).containsExactly(4L, 5L);
+    assertThat(phone.getLog().getBackfillIds()).containsExactly(1L, 2L, 3L);
     assertThat(phone.getLog().getBackfillIds()).hasSize(3).isSorted();
   }
 

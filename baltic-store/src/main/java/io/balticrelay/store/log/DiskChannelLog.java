@@ -440,6 +440,16 @@ public final class DiskChannelLog implements ChannelLog, Syncable, Closeable {
   }
 
   @Override
+  public @Nullable FeedFloor findChainFloor(FeedPosition position) {
+    return readFeed(
+        position.author(),
+        (feed, records) -> {
+          Branch branch = new FeedMatcher(feed, records).findAvailableBranch(position);
+          return branch == null ? null : feed.getChain(branch, position.sequence()).floor();
+        });
+  }
+
+  @Override
   public void findFloor(
       FeedPosition head,
       long sinceMillis,

@@ -267,6 +267,17 @@ abstract class ReadableLog implements ChannelLog {
   }
 
   @Override
+  public @Nullable FeedFloor findChainFloor(FeedPosition position) {
+    StoredMessage end = findHeldMessage(position);
+    for (int sequence = end == null ? 0 : end.sequence; end != null && sequence > 0; sequence--) {
+      if (!isHeld(end.getAncestor(sequence))) {
+        return describeFloor(end.getAncestor(sequence));
+      }
+    }
+    return null;
+  }
+
+  @Override
   public void findFloor(
       FeedPosition head,
       long sinceMillis,
