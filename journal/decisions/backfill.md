@@ -21,6 +21,18 @@ One peer's floor looks the same whether or not a holder will return, so order an
 - A failed read of a floor's successor first counted as an incomplete frontier. `RaisedSinceTest` then fetched the excluded backlog; such a holder now has no vote.
 - `RetriedPostTest` first missed an original and its retry in one range.
 
+## Two undecidable cases
+
+**A backdated fork below a pruned floor with successors.** The device has the floor's hash and message 3. Message 1 arrives, with times below the floor's. In one
+history it is the floor's ancestor, and a default stream must not deliver it after 3. In the other a restored author with a slow clock has posted it, and the stream
+should. Only message 2 would link or separate them, and it is deleted everywhere. The author cannot mark the post, since an empty store looks like a first start, and a
+holder with tombstones need not exist. The answer to both is the gap error, the history page and marked backfill: `BackfillTest.givesAncestorAndBackdatedForkTheSameAnswer`.
+
+**Headers of earlier builds above stored floors of `since`.** Two channels each have a floor and one successor without dependencies. The author's order is only in the
+excluded headers, and the floors' hashes hide it, so both orders leave the same records. Peers may have those headers, but promise 3 forbids the device stream to wait
+for history that is not owed, and an offline device must deliver. Fetching them as hidden messages was rejected for that reason, and because a running earlier build has
+already stored the order. Such messages have channel order only: `FloorOrderTest.ordersMessagesOfAnEarlierReleaseAboveStoredFloorsByTheirTimestamps` builds both orders.
+
 ## Limits and costs
 
 - A backdated fork below a floor that has successors is backfill. An author restored from a backup offers a true ancestor with the same

@@ -20,6 +20,14 @@ without a version suppressed a copy.
 **Costs.** Copies can last two periods after the last post. While both directories are full, a channel settles only through a settled neighbor, and a sole
 follower is not `caughtUp`; a faulty member can fill them.
 
-**Left open, by reading.** A retiring device sends one floor for each head, so a pruned branch of a forked feed can excuse a peer that has pruned a shorter,
-unexpired one. A device registers a sample of 16,384 of its archives, and the directory does not know of the rest.
+**Two cases that were found by reading, and then reproduced.**
 
+| Case | Test that failed | Fix | Rejected |
+| --- | --- | --- | --- |
+| A retiring device sent the lowest floor of a forked feed for each head, which excused a peer that had pruned the other branch. | `PolicyChangeRetirementTest.peersThatHavePrunedAnotherBranchAreNoHolders` | Both sides use the floor of the head's own chain, `ChannelLog.findChainFloor`. | The exact floor on the sender only: a peer that has pruned the same branch would then refuse for ever. |
+| A device registered a sample of 16,384 archives, and the directories concluded. | `ChannelDirectoryTest.settlesFollowerOnlyAfterItVisitsAnArchiveBeyondTheLimitOfOneSearch`, 2 of 3 cases | Pages, during which the directory is inconclusive. | Reporting "full": one large archive would keep every sole follower from `caughtUp`. |
+
+The directory test first passed without the fix, because it counted a frame from an earlier link.
+
+**The wrong-clock test** restarts its holder after the step. A forward step of every clock that no process observes is the same as downtime, so that case lets
+the holder run for 20 s first.

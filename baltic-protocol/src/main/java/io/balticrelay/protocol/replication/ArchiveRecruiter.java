@@ -4,8 +4,6 @@ import io.balticrelay.protocol.channel.Link;
 import io.balticrelay.protocol.channel.NodeContext;
 import io.balticrelay.protocol.channel.StatementSet;
 import io.balticrelay.protocol.identity.ChannelId;
-import io.balticrelay.protocol.retention.LogAgeCheck;
-import io.balticrelay.protocol.reconciliation.StatementSet;
 import io.balticrelay.protocol.retention.RetentionPolicy;
 import java.util.HashMap;
 import java.util.Map;

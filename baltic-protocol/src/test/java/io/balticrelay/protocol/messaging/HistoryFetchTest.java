@@ -484,7 +484,7 @@ class HistoryFetchTest extends RetentionFleet {
     fleet.linkDevices(phone, holder);
     fleet.advanceTime(10_000);
 
-    assertThat(phone.getLog().getStreamedIds()).containsExactly(4L, 5L);
+    assertThat(phone.getLog().getStreamedIds()).isEqualTo(newIds);
     assertThat(phone.getLog().getBackfillIds()).containsExactly(1L, 2L, 3L);
     assertThat(phone.getLog().getBackfillIds()).hasSize(3).isSorted();
   }

@@ -444,8 +444,8 @@ public final class DiskChannelLog implements ChannelLog, Syncable, Closeable {
     return readFeed(
         position.author(),
         (feed, records) -> {
-          Branch branch = new FeedMatcher(feed, records).findAvailableBranch(position);
-          return branch == null ? null : feed.getChain(branch, position.sequence()).floor();
+          Chain chain = log.getIndex().findChain(position, records);
+          return chain == null ? null : chain.floor();
         });
   }
 

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * One segment's file, which is plain or deflated. Compression replaces it under the same name, so
  * that no listing of the directory, such as a backup's, can miss it. Thread-safe.
  */
-final class StoredSegment implements SegmentFile {
+public final class StoredSegment implements SegmentFile {
   private final Path path;
 
   /** Keeps a reader of one form from reading the file of the other. */
@@ -25,7 +25,7 @@ final class StoredSegment implements SegmentFile {
   private volatile @Nullable SegmentFile form;
 
   /** Takes a file whose content tells its form. */
-  StoredSegment(Path path) {
+  public StoredSegment(Path path) {
     this.path = path;
   }
 
@@ -54,7 +54,7 @@ final class StoredSegment implements SegmentFile {
   }
 
   /** Returns the size before compression. */
-  long readSegmentBytes(FileCache files) throws IOException {
+  public long readSegmentBytes(FileCache files) throws IOException {
     return readForm(files) instanceof DeflatedSegment deflated
         ? deflated.getSegmentBytes()
         : Disk.readFileBytes(path);

@@ -80,7 +80,7 @@ public final class UnreadableSegments {
   }
 
   /** Returns the renamed files in {@code directory}, by position. */
-  static List<Path> listRenamedFiles(Path directory) throws IOException {
+  public static List<Path> listRenamedFiles(Path directory) throws IOException {
     List<Path> paths = new ArrayList<>();
     for (String name : Disk.listFileNames(directory)) {
       if (RENAMED_FILE_NAME.matcher(name).matches()) {
