@@ -62,7 +62,7 @@ class TombstoneTest {
 
   @Test
   void passesDependenciesOfRepeatToItsSuccessorWithoutAnyFloor() {
-    Dependency dependency = new Dependency(new ChannelId(7), 1, 99);
+    Dependency dependency = new Dependency(new ChannelId(12_345), 1, 99);
     TestMessage repeat = createRepeat(feed.get(2), feed.get(0).post(), dependency);
     store.appendSingly(feed.subList(0, 3));
     store.appendSingly(List.of(repeat, TestMessage.createAt(CAROL, repeat, 900, 2_000)));
