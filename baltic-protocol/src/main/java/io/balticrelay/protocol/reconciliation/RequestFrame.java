@@ -29,9 +29,6 @@ public record RequestFrame(
   static final int MAX_SPAN_COUNT = 256;
   static final int MAX_RESPONSE_BYTES = 2 * 1024 * 1024;
 
-  /** The limit on the requests that are open on one link. */
-  static final int MAX_OPEN_COUNT = 32;
-
   public static RequestFrame readFrom(ChannelId channel, WireReader reader) {
     FetchSchema.Request proto = reader.readProto(FetchSchema.Request.parser());
     return new RequestFrame(

@@ -1,6 +1,7 @@
 package io.balticrelay.protocol.reconciliation;
 
 import io.balticrelay.protocol.channel.Channel;
+import io.balticrelay.protocol.transfer.DownlinkWindow;
 
 /**
  * The number of sources for one channel's backlog. It starts in proportion to the backlog, and is

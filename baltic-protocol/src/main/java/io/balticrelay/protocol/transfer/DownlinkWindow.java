@@ -1,4 +1,4 @@
-package io.balticrelay.protocol.reconciliation;
+package io.balticrelay.protocol.transfer;
 
 import io.balticrelay.protocol.link.StallMonitor;
 
@@ -11,8 +11,11 @@ import io.balticrelay.protocol.link.StallMonitor;
  * then never idle, and its queue is short. The process's own stalls never count as a queue.
  * journal/decisions/request-pipelines.md has the measurements behind the constants.
  */
-final class DownlinkWindow {
+public final class DownlinkWindow {
   static final int MIN_REQUEST_BYTES = 16 * 1024;
+
+  /** A response of this size, with its overhead, fits in one frame. */
+  private static final int MAX_REQUEST_BYTES = 210 * 1024;
 
   private static final int INITIAL_BYTES = 448 * 1024;
 
@@ -48,7 +51,7 @@ final class DownlinkWindow {
   private static final int MIN_ROUND_SAMPLE_COUNT = 4;
 
   /** A smaller increase of the rate is noise. */
-  static final double MIN_RATE_GAIN = 1.1;
+  public static final double MIN_RATE_GAIN = 1.1;
 
   final DeliveryRate rate = new DeliveryRate();
 
@@ -159,12 +162,12 @@ final class DownlinkWindow {
   }
 
   /** Returns whether the responses pass a queue, which may also be at all of their sources. */
-  boolean isFull() {
+  public boolean isFull() {
     return meanDelayMillis >= 0.75 * getTargetDelayMillis();
   }
 
   /** Returns whether the downlink has had no queue for so long that the queue time has grown. */
-  boolean isUnderused() {
+  public boolean isUnderused() {
     return queueTimeMillis > 2 * Math.max(INITIAL_QUEUE_TIME_MILLIS, roundTripMillis);
   }
 
@@ -174,7 +177,7 @@ final class DownlinkWindow {
     return (int) Math.max(Math.min(millis, roundTripMillis), millis - maxQueueMillis);
   }
 
-  double getRoundTripMillis() {
+  public double getRoundTripMillis() {
     return roundTripMillis;
   }
 
@@ -184,22 +187,26 @@ final class DownlinkWindow {
   }
 
   /** Returns how long the downlink needs for the bytes that are on their way. */
-  double getDrainMillis() {
+  public double getDrainMillis() {
     return rate.estimateMillis(inFlightBytes);
   }
 
   /** Returns the delivery rate since the first request of this backlog. */
-  int getMeanBytesPerMilli(long nowMillis) {
+  public int getMeanBytesPerMilli(long nowMillis) {
     return backlogStartMillis < 0
         ? 0
         : (int) ((arrivedBytes - backlogStartBytes) / (nowMillis - backlogStartMillis + 1));
   }
 
-  long getDueBytes() {
+  public long getRequestedBytes() {
+    return requestedBytes;
+  }
+
+  public long getDueBytes() {
     return dueBytes;
   }
 
-  long getArrivedBytes() {
+  public long getArrivedBytes() {
     return arrivedBytes;
   }
 
@@ -216,6 +223,6 @@ final class DownlinkWindow {
 
   /** Returns a size that shares the window among several sources, and fits in one frame. */
   int getMaxRequestBytes() {
-    return Math.min(getLimitBytes() / REQUESTS_PER_WINDOW, ResponseFrame.MAX_BLOCK_BYTES * 7 / 8);
+    return Math.min(getLimitBytes() / REQUESTS_PER_WINDOW, MAX_REQUEST_BYTES);
   }
 }

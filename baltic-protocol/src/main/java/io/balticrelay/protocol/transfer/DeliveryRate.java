@@ -1,4 +1,4 @@
-package io.balticrelay.protocol.reconciliation;
+package io.balticrelay.protocol.transfer;
 
 /** A moving average of the delivery rate. Only the time in which a response was due counts. */
 final class DeliveryRate {
