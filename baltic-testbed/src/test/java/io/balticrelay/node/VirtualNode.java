@@ -48,9 +48,47 @@ public final class VirtualNode {
       Predicate<Path> isUnreadable,
       UnsyncedWrites unsyncedWrites,
       long seed) {
-    Random random = new Random(seed);
-    int segmentBytes = SEGMENT_BYTES[random.nextInt(SEGMENT_BYTES.length)];
-    int maxDelayMicros = MAX_WORKER_DELAY_MICROS[random.nextInt(MAX_WORKER_DELAY_MICROS.length)];
+    this(
+        builder,
+        process,
+        transport,
+        wallClockMillis,
+        isUnreadable,
+        unsyncedWrites,
+        new Random(seed));
+  }
+
+  private VirtualNode(
+      NodeBuilder builder,
+      VirtualProcess process,
+      Transport transport,
+      LongSupplier wallClockMillis,
+      Predicate<Path> isUnreadable,
+      UnsyncedWrites unsyncedWrites,
+      Random random) {
+    this(
+        builder,
+        process,
+        transport,
+        wallClockMillis,
+        isUnreadable,
+        unsyncedWrites,
+        random,
+        SEGMENT_BYTES[random.nextInt(SEGMENT_BYTES.length)],
+        MAX_WORKER_DELAY_MICROS[random.nextInt(MAX_WORKER_DELAY_MICROS.length)]);
+  }
+
+  /** Starts the node of {@code builder}, whose disk tasks take up to {@code maxDelayMicros}. */
+  public VirtualNode(
+      NodeBuilder builder,
+      VirtualProcess process,
+      Transport transport,
+      LongSupplier wallClockMillis,
+      Predicate<Path> isUnreadable,
+      UnsyncedWrites unsyncedWrites,
+      Random random,
+      int segmentBytes,
+      int maxDelayMicros) {
     threads = new VirtualThreads(process, () -> 1 + random.nextInt(maxDelayMicros));
     DefaultNodeBuilder settings = (DefaultNodeBuilder) builder;
     settings

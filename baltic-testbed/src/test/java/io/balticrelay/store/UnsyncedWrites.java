@@ -31,6 +31,8 @@ public final class UnsyncedWrites {
 
   private final Set<Path> syncedEntries = new HashSet<>();
 
+  private long syncCount;
+
   public UnsyncedWrites(Path storeDirectory) {
     this.storeDirectory = storeDirectory;
   }
@@ -84,6 +86,7 @@ public final class UnsyncedWrites {
   }
 
   void recordSync(Path path) throws IOException {
+    syncCount++;
     syncedContents.remove(path);
     if (Files.isDirectory(path)) {
       syncedEntries.removeIf(entry -> entry.getParent().equals(path));
@@ -108,5 +111,9 @@ public final class UnsyncedWrites {
           .sorted()
           .toList();
     }
+  }
+
+  public long getSyncCount() {
+    return syncCount;
   }
 }

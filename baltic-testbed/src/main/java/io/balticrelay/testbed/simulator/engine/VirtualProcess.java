@@ -21,6 +21,8 @@ public final class VirtualProcess implements Scheduler {
   private long throttledUntilMicros = Long.MIN_VALUE;
   private long suspensionStartMicros;
   private long clockOriginMicros;
+  private long lastEventMicros = -1;
+  private long wakeUpCount;
 
   /** Creates a process whose monotonic clock now shows {@code initialTimeMillis}. */
   public VirtualProcess(EventLoop loop, long initialTimeMillis) {
@@ -62,7 +64,17 @@ public final class VirtualProcess implements Scheduler {
     if (isAlive && isFrozen()) {
       deferredEvents.add(event);
     }
-    return isAlive && !isFrozen();
+    if (!isAlive || isFrozen()) {
+      return false;
+    }
+    wakeUpCount += loop.getTimeMicros() == lastEventMicros ? 0 : 1;
+    lastEventMicros = loop.getTimeMicros();
+    return true;
+  }
+
+  /** Returns the number of distinct instants at which the process has run. */
+  public long getWakeUpCount() {
+    return wakeUpCount;
   }
 
   /** Returns whether the process is paused, suspended or throttled. */
