@@ -53,7 +53,7 @@ public final class WorkloadCommand {
         paramLabel = "NAME",
         description =
             "steady, churn30, overnight, hubs, faults, phases, field, morning, morning-faults,"
-                + " morning-satellite or scarce-relays.")
+                + " morning-satellite, scarce-relays, direct-channels or direct-channels-busy.")
     String name;
 
     @Option(names = "--devices", required = true, paramLabel = "N", description = "At least 20.")

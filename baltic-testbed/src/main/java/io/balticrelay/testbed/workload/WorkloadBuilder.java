@@ -20,7 +20,7 @@ import java.util.Set;
  */
 public final class WorkloadBuilder {
   public static final int MAX_DEVICE_COUNT = 1_000_000;
-  private static final int MAX_CHANNEL_COUNT = 100_000;
+  private static final int MAX_CHANNEL_COUNT = 2_000_000;
   private static final long MAX_MESSAGE_COUNT = 100_000_000;
   private static final long MAX_DURATION_MICROS = 7 * 86_400 * Micros.SECOND;
 

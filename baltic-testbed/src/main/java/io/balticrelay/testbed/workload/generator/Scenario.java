@@ -83,7 +83,18 @@ public enum Scenario {
    * symmetric devices, and as many hubs as public ones. Of those two groups, a third drop to 0.5
    * Mbit/s upstream at 40 s, and a sixth pause from 80 to 140 s. The times do not scale.
    */
-  SCARCE_RELAYS(240);
+  SCARCE_RELAYS(240),
+
+  /**
+   * The devices of {@code steady}, each in 24 channels of two followers, 6 of 3 to 6, and one of 3
+   * to 12. Each channel starts with 2 to 6 messages and without replicas. The fleet posts 30 times
+   * per device and hour, Zipf over channels (s = 1). Phones are online a sixth of the time, in
+   * log-uniform sessions of 30 s to 10 minutes.
+   */
+  DIRECT_CHANNELS(600),
+
+  /** {@code direct-channels}, with the three channels of {@code steady} but not their history. */
+  DIRECT_CHANNELS_BUSY(600);
 
   final double defaultSeconds;
 

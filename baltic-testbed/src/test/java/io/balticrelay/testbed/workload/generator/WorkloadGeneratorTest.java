@@ -117,6 +117,20 @@ class WorkloadGeneratorTest {
         .hasSizeBetween(scenario == Scenario.MORNING_FAULTS ? 1 : 3, 3);
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"DIRECT_CHANNELS", "DIRECT_CHANNELS_BUSY"})
+  void directChannelsGivesEachDeviceAbout31SmallChannels(Scenario scenario) {
+    int busyCount = scenario == Scenario.DIRECT_CHANNELS_BUSY ? 3 : 0;
+    Workload workload =
+        WorkloadGenerator.generateWorkload(
+            scenario.getName(), GeneratorOptions.of(8_000, 1).withDurationSeconds(10));
+    assertThat(workload.getChannelNames()).hasSizeBetween(107_000, 109_000);
+    assertThat(workload.getDevices())
+        .allSatisfy(
+            device -> assertThat(device.channels()).hasSizeBetween(29 + busyCount, 31 + busyCount));
+    assertThat(workload.getDevices()).filteredOn(Device::isOnline).hasSizeBetween(2_550, 2_800);
+  }
+
   @Test
   void scarceRelaysSlowsAThirdOfThePublicMembers() {
     Workload workload =
