@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * @param access whether this device can read the messages, which {@code syncState} does not tell
  * @param isLogUnreadable whether the log has failed to open, so that {@code messageCount} and
  *     {@code floorOffset} are unknown
+ * @param expiredOfferCount the authors, at most 256, of whom a peer has announced a message since
+ *     the start, and has then left or failed to send it. {@link #isCaughtUp} may be true without
+ *     those messages.
  */
 public record ChannelProgress(
     long messageCount,
@@ -37,7 +40,40 @@ public record ChannelProgress(
     List<MemberId> eagerPeers,
     List<MemberId> lazyPeers,
     ChannelAccess access,
-    boolean isLogUnreadable) {
+    boolean isLogUnreadable,
+    int expiredOfferCount) {
+
+  /** The progress of a channel without expired offers. */
+  public ChannelProgress(
+      long messageCount,
+      long floorOffset,
+      long missingCount,
+      long heldCount,
+      long unsavedCount,
+      long savedCount,
+      SyncState syncState,
+      @Nullable Long confirmedAgeMillis,
+      FetchPriority priority,
+      List<MemberId> eagerPeers,
+      List<MemberId> lazyPeers,
+      ChannelAccess access,
+      boolean isLogUnreadable) {
+    this(
+        messageCount,
+        floorOffset,
+        missingCount,
+        heldCount,
+        unsavedCount,
+        savedCount,
+        syncState,
+        confirmedAgeMillis,
+        priority,
+        eagerPeers,
+        lazyPeers,
+        access,
+        isLogUnreadable,
+        0);
+  }
 
   /** The progress of a channel whose log is readable. */
   public ChannelProgress(

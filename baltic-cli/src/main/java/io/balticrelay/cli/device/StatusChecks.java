@@ -55,6 +55,17 @@ final class StatusChecks {
                   "The node retries. If this lasts, see the storage checks.")
               : checkChannel(channel.getKey(), channel.getValue()));
       checkAccess(channel.getKey(), channel.getValue()).ifPresent(findings::add);
+      long expiredOfferCount = channel.getValue().path("expiredOfferCount").asLong();
+      if (expiredOfferCount > 0) {
+        findings.add(
+            Finding.createWarning(
+                "offers",
+                channel.getKey()
+                    + ": announced messages of "
+                    + expiredOfferCount
+                    + " authors have not arrived, and no peer supplies them",
+                "'caught up' does not cover them. Bring a holder online, or dismiss this with 'baltic forget-backlog'."));
+      }
       long heldCount = channel.getValue().path("heldCount").asLong();
       if (heldCount > 0) {
         findings.add(
@@ -256,6 +267,7 @@ final class StatusChecks {
             "channel",
             message + ", not yet compared with a peer",
             "Stay online; 'baltic status --wait' shows the progress. If the only source of a backlog"
-                + " has left, the device waits up to an hour for it, or for 'baltic forget-backlog'.");
+                + " has left, the device waits up to an hour for it, or for 'baltic forget-backlog'."
+                + " With 'since', it also waits for a holder of a saved message of unknown age.");
   }
 }

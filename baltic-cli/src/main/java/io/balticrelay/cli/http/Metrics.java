@@ -74,6 +74,7 @@ final class Metrics {
     addChannelGauge(
         "channel_messages", ChannelProgress::messageCount, channel -> !channel.isLogUnreadable());
     addChannelGauge("channel_missing_messages", ChannelProgress::missingCount);
+    addChannelGauge("channel_expired_offers", ChannelProgress::expiredOfferCount);
     addChannelGauge("channel_held_messages", ChannelProgress::heldCount);
     addChannelGauge("channel_unsaved_posts", ChannelProgress::unsavedCount);
     status

@@ -225,6 +225,7 @@ final class NodeRoutes {
         "unsavedCount", progress.unsavedCount(),
         "savedCount", progress.savedCount(),
         "heldCount", progress.heldCount(),
+        "expiredOfferCount", progress.expiredOfferCount(),
         "floorOffset", progress.isLogUnreadable() ? null : progress.floorOffset(),
         "caughtUp", progress.isCaughtUp(),
         "syncState", progress.syncState(),

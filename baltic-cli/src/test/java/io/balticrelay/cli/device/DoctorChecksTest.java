@@ -166,6 +166,7 @@ class DoctorChecksTest {
     "{'storage':{'daysUntilFull':3}}, growth WARNING",
     "{'storage':{'recentFailure':'cannot write'}}, store-io ERROR",
     "{'storage':{'failureCount':1}}, store-io WARNING",
+    "{'channels':{'crew':{'expiredOfferCount':1}}}, offers WARNING",
     "{'channels':{'crew':{'heldCount':1}}}, held WARNING"
   })
   void namesACauseInTheStatus(String status, String expectedProblem) {

@@ -104,7 +104,8 @@ final class StatusReader {
         List.copyOf(status.eagerPeers()),
         List.copyOf(status.lazyPeers()),
         engine.privateChannels.getAccess(name),
-        !isOpen && !isRebuilding);
+        !isOpen && !isRebuilding,
+        status.expiredOfferCount());
   }
 
   /** Runs on the protocol thread. */

@@ -180,12 +180,15 @@ public interface Messaging {
    * A channel's progress and tree.
    *
    * @param missingCount the messages that neighbors have announced and the log lacks
+   * @param expiredOfferCount the feeds with an announced message that is missing and no longer
+   *     awaited
    * @param confirmedAgeMillis the age of the last comparison, or -1 if none has finished since a
    *     start or resume
    */
   record ChannelStatus(
       long messageCount,
       long missingCount,
+      int expiredOfferCount,
       SyncState syncState,
       long confirmedAgeMillis,
       List<MemberId> eagerPeers,

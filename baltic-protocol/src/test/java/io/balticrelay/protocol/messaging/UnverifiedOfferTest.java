@@ -9,9 +9,10 @@ import io.balticrelay.protocol.identity.DeviceClass;
 import io.balticrelay.protocol.reconciliation.PreviewRequestFrame;
 import io.balticrelay.protocol.reconciliation.ResponseFrame;
 import io.balticrelay.protocol.reconciliation.SetStepFrame;
-import io.balticrelay.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A phone is offered messages of a channel in which it has received none. */
 class UnverifiedOfferTest {
@@ -68,24 +69,51 @@ class UnverifiedOfferTest {
     assertThat(phone.getStatus().syncState()).isEqualTo(SyncState.CURRENT);
   }
 
-  @Test
-  @ExpectedFailure("the heads of a sole source that delivers nothing expire, like false ones")
-  void awaitsSourceThatHasBeenUnreadableSinceItsStart() {
+  @ParameterizedTest
+  @CsvSource({"false,false", "true,false", "true,true"})
+  void reportsExpiredOfferOfAnUnreadableSource(boolean isSourceUnlinked, boolean isForgotten) {
     FakeFleet.storeRanges(List.of(source), fleet.createFeed(6, 100));
     source.getLog().isReadFailing = true;
     fleet.linkDevices(phone, source);
+    fleet.advanceTime(1_000);
+    assertThat(phone.getStatus().expiredOfferCount()).isZero();
+    if (isSourceUnlinked) {
+      phone.disconnect();
+      fleet.linkDevices(phone, fleet.addFollower(DeviceClass.LAPTOP));
+    }
 
-    assertNotCurrentFor(90);
+    assertExpiredOfferWhileCurrent(90);
+
+    if (isForgotten) {
+      phone.service.forgetBacklog(CHANNEL);
+    } else {
+      source.getLog().isReadFailing = false;
+      fleet.linkToAll(phone, isSourceUnlinked ? List.of(source) : List.of());
+      fleet.advanceTime(120_000);
+      assertThat(phone.getLog().getMessageCount()).isEqualTo(6);
+    }
+    assertThat(phone.getStatus().expiredOfferCount()).isZero();
   }
 
   @Test
-  @ExpectedFailure("the heads of a sole source expire 3 minutes after its last delivery")
-  void awaitsSourceThatStallsForFiveMinutes() {
+  void reportsExpiredOfferOfASourceThatStallsForFiveMinutes() {
     startFetchOfOtherChannel(20);
     fleet.advanceTime(20_000);
     source.findLink(phone).stallBulkLane(300_000);
 
-    assertNotCurrentFor(300);
+    assertNotCurrentFor(150);
+    assertExpiredOfferWhileCurrent(150);
+  }
+
+  /** A source that sends nothing looks like a false announcer, so {@code CURRENT} must follow. */
+  private void assertExpiredOfferWhileCurrent(int durationSeconds) {
+    for (int second = 1; second <= durationSeconds; second++) {
+      fleet.advanceTime(1_000);
+      if (phone.getStatus().isCaughtUp()) {
+        assertThat(phone.getStatus().expiredOfferCount()).as("after %d s", second).isEqualTo(1);
+      }
+    }
+    assertThat(phone.getStatus().syncState()).isEqualTo(SyncState.CURRENT);
   }
 
   /** The source serves {@code messageCount} messages of OTHER_CHANNEL, and defers CHANNEL. */
