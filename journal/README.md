@@ -12,12 +12,14 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [An alarm that only a real clock could break](decisions/alarm-overflow.md)
 - [Running on Android 10](decisions/android-runtime.md)
 - [Input that meant something else, and the limits of the HTTP API](decisions/api-input-and-limits.md)
+- [Only the API stays in io.balticrelay.node](decisions/api-package.md)
 - [Readers that starved the API, and the dashboard's view](decisions/api-readers-and-dashboard.md)
 - [Former holders, and saving from a slow uplink](decisions/archives.md)
 - [An author with many channels](decisions/authors-with-many-channels.md)
 - [Backfill](decisions/backfill.md)
 - [Which links carry the pushes](decisions/broadcast-tree.md)
 - [The broker as the relay of last resort](decisions/broker-tunnels.md)
+- [A source whose link is busy with comparisons is within reach](decisions/busy-source-is-within-reach.md)
 - [Scheduling a catch-up](decisions/catch-up-scheduling.md)
 - [When a channel is current](decisions/catch-up-state.md)
 - [Checking the promises without a coordinator](decisions/checker.md)
@@ -26,6 +28,7 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [Contact records that one member cannot poison](decisions/contact-records.md)
 - [Conversation order under wrong clocks](decisions/conversation-clock.md)
 - [Asynchronous reads take a cursor](decisions/cursor-reads.md)
+- [Dependency evidence has no scan limits](decisions/dependency-evidence-without-limits.md)
 - [The device stream](decisions/device-stream.md)
 - [Durable renames](decisions/durable-renames.md)
 - [Emulating random ports, TCP and sites; text payloads](decisions/emulated-nats.md)
@@ -76,6 +79,7 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [Saving, replicas and an author's own feed](decisions/saving-and-replicas.md)
 - [The segment log: damage, offsets and shared history](decisions/segment-log.md)
 - [Comparing large sets](decisions/set-reconciliation.md)
+- [One statement of saved lengths for all naming channels](decisions/shared-saved-lengths.md)
 - [A CPU budget in the simulator](decisions/simulated-cpu.md)
 - [The simulator's design](decisions/simulator-design.md)
 - [Sources and windows](decisions/sources-and-windows.md)
@@ -84,6 +88,7 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [BBR after the draft](decisions/standard-bbr.md)
 - [A store that does not age](decisions/store-index.md)
 - [The store's stalls and its CPU time](decisions/store-stalls-and-cpu.md)
+- [Streams report what they cannot deliver](decisions/streams-report-obstacles.md)
 - [Relays on demand, and punching symmetric NATs](decisions/symmetric-nats.md)
 - [One sync state, with a fixed barrier](decisions/sync-state-barrier.md)
 - [Tombstones of pruned messages](decisions/tombstones.md)
@@ -112,6 +117,7 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [Real power loss](measurements/power-loss.md)
 - [An independent audit of the promises](measurements/promise-audit.md)
 - [What the runs on real processes found](measurements/real-process-results.md)
+- [Four exemptions of the record's checker, read against the promises](measurements/record-checker-exemptions.md)
 - [The reference runs of release 0.1.0](measurements/reference-0.1.0.md)
 - [Second reading of the replaced tests](measurements/replaced-tests-verdicts.md)
 - [Replaced tests](measurements/replaced-tests.md)
@@ -323,6 +329,7 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [Release evicted dependency](bugs/order/release-evicted-dependency.md)
 - [Release skips saved predecessor](bugs/order/release-skips-saved-predecessor.md)
 - [Repeat drops dependencies](bugs/order/repeat-drops-dependencies.md)
+- [A repeat's dependency was dropped in a log without floors](bugs/order/repeat-without-floor-drops-dependency.md)
 - [`restart_forgets_named_retry`](bugs/order/restart-forgets-named-retry.md)
 - [Restart forgets saved length](bugs/order/restart-forgets-saved-length.md)
 - [Restored author releases saved](bugs/order/restored-author-releases-saved.md)
@@ -337,7 +344,7 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [`since_fork_false_caught_up`](bugs/order/since-fork-false-caught-up.md)
 - [stale_peers_never_compared](bugs/order/stale-peers-never-compared.md)
 - [The device stream took a stopped or stale scan for complete](bugs/order/stale-scan-passes-predecessors.md)
-- [The list of unsaved posts ends early, or has saved posts (open)](bugs/order/stored-list-is-inexact.md)
+- [The list of unsaved posts ends early, or has saved posts](bugs/order/stored-list-is-inexact.md)
 - [Messages that were stored without offsets returned after their pruning](bugs/order/undelivered-prefix-fetched-again.md)
 - [Unfollow during merge stops device stream](bugs/order/unfollow-during-merge-stops-device-stream.md)
 - [Unopened channel breaks post order](bugs/order/unopened-channel-breaks-post-order.md)

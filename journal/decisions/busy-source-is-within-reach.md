@@ -29,4 +29,7 @@ after 15 s. Names still delay messages.
 The impossibility argument holds, by a model's reading. If nothing verifiable names the head, a correct source and a false announcer
 give the follower the same input. No finite timeout is right for both. It does not cover a source that sends anything verifiable on
 the link, as above, or a head that a second member offers. The same argument explains why a retained false head delays `caughtUp`.
-The status field `expiredOfferCount` is not built.
+
+The truthful answer is `expiredOfferCount`. Counting only the expired offers of linked peers was rejected: it is 0 again when the source
+leaves. `MissingFeeds` therefore remembers up to 256 such heads. They are not stored, so a restart resets the count, and a false head
+causes a warning until `forget-backlog`. Two expected failures of `UnverifiedOfferTest` became tests of that answer.

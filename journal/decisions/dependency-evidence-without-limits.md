@@ -21,5 +21,9 @@ Each new follow reads the feeds of earlier releases whole, until their authors p
 message that turns out to be old, until it reaches a holder or runs `forget-backlog`. A faulty author can name a new absent tag in each
 range, and so cause one linear search of its own feed for each.
 
-**Not covered, by reading.** One dependency is kept for each author and channel. If a missing dependency is replaced by a higher one
+**Not covered.** One dependency is kept for each author and channel. If a missing dependency is replaced by a higher one
 on another branch, and only that one arrives, the lower one is no longer evidence.
+`keepsDependencyThatAHigherOneOnAnotherBranchFollows` is an expected failure. Two dependencies above the feed's end do not show whether they
+share a branch, and keeping all of them costs an entry for each header of a backlog. One entry for each naming branch or channel grows with pairs of channels.
+The next step, untried: when a dependency that has replaced another is found, repeat the scan, since the heads of the other logs still name
+both. That would delay `current` after every catch-up of several channels, so it needs a measurement.

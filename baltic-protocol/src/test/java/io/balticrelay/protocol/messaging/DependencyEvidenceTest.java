@@ -247,6 +247,34 @@ class DependencyEvidenceTest {
     assertThat(reader.store.openLog(JOBS).getMessageCount()).isZero();
   }
 
+  @Test
+  @ExpectedFailure("an author's higher dependency replaces a lower one on another branch")
+  void keepsDependencyThatAHigherOneOnAnotherBranchFollows() {
+    List<Post> longerBranch = List.of(fleet.createPost(10), fleet.createPost(10));
+    long timeMillis = fleet.scheduler.getWallTimeMillis();
+    MessageHeader header = new MessageHeader(timeMillis, timeMillis, List.of());
+    for (Dependency job :
+        List.of(
+            new Dependency(JOBS, 1, fleet.createPost(10).getTag()),
+            new Dependency(JOBS, 2, longerBranch.get(1).getTag()))) {
+      storeChatMessage(HeaderExtension.setFrontier(header, List.of(job), List.of(), true));
+    }
+    reader.service.followChannel(JOBS);
+    fleet.linkDevices(reader, chatHolders.get(1));
+    fleet.advanceTime(30_000);
+    FakeDevice holder = jobHolders.get(0);
+    holder.service.followChannel(JOBS);
+    holder
+        .store
+        .openLog(JOBS)
+        .appendRange(author.authenticator.signPosts(JOBS, 1, Hash.ZERO, longerBranch));
+
+    fleet.linkDevices(reader, holder);
+    fleet.advanceTime(30_000);
+
+    assertThat(getJobsState()).isEqualTo(SyncState.BEHIND);
+  }
+
   private void storeChatMessage(MessageHeader header) {
     Post post = fleet.createPost(10).withHeader(header);
     FakeFleet.storeRanges(
