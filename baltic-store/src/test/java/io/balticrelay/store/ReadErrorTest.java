@@ -149,11 +149,11 @@ class ReadErrorTest extends SmallStoreFixture {
 
     int segmentCount = store.listSegments().getStartPositions().size();
     for (int index = 0; index < segmentCount; index++) {
-      assertThat(store.store.requestOpeningCheck(TestStore.CHANNEL)).isTrue();
+      assertThat(store.store.requestFeedCheck(TestStore.CHANNEL, ALICE)).isTrue();
       store.runTasks();
     }
 
-    assertThat(store.store.requestOpeningCheck(TestStore.CHANNEL)).isFalse();
+    assertThat(store.store.requestFeedCheck(TestStore.CHANNEL, ALICE)).isFalse();
     assertThat(store.getLog().contains(head.getPosition())).isFalse();
   }
 
@@ -165,10 +165,10 @@ class ReadErrorTest extends SmallStoreFixture {
     store.disk.unreadableFile = store.listSegments().getSegmentPath(0);
 
     store.advanceTime(CheckSchedule.MAX_OPENING_TICK_COUNT - 1);
-    assertThat(store.store.requestOpeningCheck(TestStore.CHANNEL)).isTrue();
+    assertThat(store.store.requestFeedCheck(TestStore.CHANNEL, ALICE)).isTrue();
     store.advanceTime(1);
 
-    assertThat(store.store.requestOpeningCheck(TestStore.CHANNEL)).isFalse();
+    assertThat(store.store.requestFeedCheck(TestStore.CHANNEL, ALICE)).isFalse();
     assertThat(store.getLog().contains(head.getPosition())).isFalse();
   }
 
@@ -183,9 +183,9 @@ class ReadErrorTest extends SmallStoreFixture {
       store.store.runMaintenance();
     }
 
-    assertThat(store.store.requestOpeningCheck(CHANNEL)).isTrue();
+    assertThat(store.store.requestFeedCheck(CHANNEL, ALICE)).isTrue();
     store.advanceTime(60);
-    assertThat(store.store.requestOpeningCheck(CHANNEL)).isFalse();
+    assertThat(store.store.requestFeedCheck(CHANNEL, ALICE)).isFalse();
   }
 
   @Test
@@ -193,7 +193,7 @@ class ReadErrorTest extends SmallStoreFixture {
     store.appendSingly(feed);
     store.restartStore();
     store.getLog();
-    store.store.requestOpeningCheck(CHANNEL);
+    store.store.requestFeedCheck(CHANNEL, ALICE);
 
     for (int index = 0; index < 60; index++) {
       store.store.runMaintenance();
@@ -201,7 +201,7 @@ class ReadErrorTest extends SmallStoreFixture {
     assertThat(store.failures).isEmpty();
 
     for (int index = 0; index < 30; index++) {
-      store.store.requestOpeningCheck(CHANNEL);
+      store.store.requestFeedCheck(CHANNEL, ALICE);
       store.store.runMaintenance();
     }
     assertThat(store.failures).hasSize(1);
@@ -221,13 +221,13 @@ class ReadErrorTest extends SmallStoreFixture {
     store.disk.isUnreadable =
         path -> {
           store.disk.isUnreadable = unused -> false;
-          pendingResults.add(store.store.requestOpeningCheck(other));
+          pendingResults.add(store.store.requestFeedCheck(other, ALICE));
           store.runTasks();
-          pendingResults.add(store.store.requestOpeningCheck(other));
+          pendingResults.add(store.store.requestFeedCheck(other, ALICE));
           return false;
         };
 
-    store.store.requestOpeningCheck(CHANNEL);
+    store.store.requestFeedCheck(CHANNEL, ALICE);
     store.runTasks();
 
     assertThat(pendingResults).containsExactly(true, false);

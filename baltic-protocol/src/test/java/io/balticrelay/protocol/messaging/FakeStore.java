@@ -52,7 +52,7 @@ final class FakeStore implements MessageStore, Outbox {
   }
 
   @Override
-  public boolean requestOpeningCheck(ChannelId channel) {
+  public boolean requestFeedCheck(ChannelId channel, MemberId author) {
     return isOpeningCheckPending;
   }
 

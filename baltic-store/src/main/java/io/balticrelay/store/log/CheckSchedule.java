@@ -1,16 +1,22 @@
 package io.balticrelay.store.log;
 
+import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.port.MessageStore;
 import io.balticrelay.store.context.ReadErrorTimeout;
 import io.balticrelay.store.index.SegmentCheck.LostSpan;
 import io.balticrelay.store.segment.SegmentDirectory;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
- * Decides when a log's segments are checked: all after the opening and then daily, and each again
- * after a read error. A tick is one second. Confined to the log's owner.
+ * Decides when a log's records are checked: all segments in a daily pass, each segment again after
+ * a read error, and each feed before its first acknowledgement since the opening. A tick is one
+ * second. Confined to the log's owner.
  */
 public final class CheckSchedule {
   /** For this long after the opening, every unreadable segment delays acknowledgements. */
@@ -19,6 +25,9 @@ public final class CheckSchedule {
   public static final int MAX_RETRY_TICK_COUNT = 16;
   public static final int PASS_INTERVAL_TICK_COUNT = 86_400;
   static final long NO_SEGMENT = -1;
+
+  /** A shorter log is read whole after each opening, which costs no more than to record a pass. */
+  public static final int MIN_RECORDED_LOG_BYTES = 1 << 20;
 
   private final SegmentDirectory directory;
 
@@ -31,21 +40,43 @@ public final class CheckSchedule {
   private long passPosition;
   private long passEndPosition;
 
-  /** The end of the records that have been checked at least once. */
+  /** The end of the log's prefix that has been checked since the opening. */
   private long checkedPosition;
 
   private final long openingEndPosition;
+  private long nextPassTick = PASS_INTERVAL_TICK_COUNT;
 
-  /** Begins a pass over a log that ends at {@code endPosition}. */
-  CheckSchedule(SegmentDirectory directory, long endPosition) {
+  /** Whether acknowledgements and pruning wait for a pass over the whole log. */
+  private boolean isWholeCheckRequired;
+
+  private final Set<MemberId> requestedFeeds = new LinkedHashSet<>();
+  private final Set<MemberId> intactFeeds = new HashSet<>();
+
+  /**
+   * Continues the pass over a log that ends at {@code endPosition}, or begins one if that is due.
+   */
+  CheckSchedule(SegmentDirectory directory, long endPosition, CheckProgress progress) {
     this.directory = directory;
     passEndPosition = endPosition;
     openingEndPosition = endPosition;
+    isWholeCheckRequired = !isRecorded(directory, endPosition);
+    if (progress.position() < endPosition) {
+      passPosition = progress.position();
+    } else if (progress.ageSeconds() < PASS_INTERVAL_TICK_COUNT) {
+      passPosition = endPosition;
+      nextPassTick -= progress.ageSeconds();
+    }
+  }
+
+  /** Returns whether a log that ends at {@code endPosition} has a {@link CheckProgress}. */
+  static boolean isRecorded(SegmentDirectory directory, long endPosition) {
+    return endPosition - directory.getStartPositions().first() >= MIN_RECORDED_LOG_BYTES;
   }
 
   /** Counts a tick, in a log that ends at {@code endPosition}. */
   void advanceTick(long endPosition) {
-    if (++tickCount % PASS_INTERVAL_TICK_COUNT == 0 && passPosition >= passEndPosition) {
+    if (++tickCount >= nextPassTick && passPosition >= passEndPosition) {
+      nextPassTick = tickCount + PASS_INTERVAL_TICK_COUNT;
       passPosition = 0;
       passEndPosition = endPosition;
     }
@@ -68,18 +99,64 @@ public final class CheckSchedule {
   }
 
   /** Reports the end of the check that {@link #takeDueSegment} has started. */
-  void finishDueCheck() {
-    checkedPosition = Math.max(checkedPosition, passPosition);
+  void finishDueCheck(long startPosition) {
+    if (startPosition <= Math.max(checkedPosition, directory.getStartPositions().first())) {
+      checkedPosition =
+          Math.max(
+              checkedPosition, Math.min(directory.findEndPosition(startPosition), passEndPosition));
+    }
   }
 
-  /** Implements the result of {@link MessageStore#requestOpeningCheck}. */
+  /** Returns the position of a {@link CheckProgress}. An unreadable segment keeps the pass due. */
+  long getProgressPosition() {
+    if (!retries.isEmpty()) {
+      return 0;
+    }
+    return passPosition < passEndPosition ? passPosition : CheckProgress.COMPLETE;
+  }
+
+  /** Reads all that no pass has read since the opening, as after a sign of damage. */
+  void requireWholeCheck() {
+    isWholeCheckRequired = true;
+    passPosition =
+        checkedPosition < openingEndPosition
+            ? Math.min(passPosition, checkedPosition)
+            : passPosition;
+  }
+
+  /** Implements {@link MessageStore#requestFeedCheck}. */
+  boolean requestFeedCheck(MemberId author) {
+    if (!isWholeCheckRequired
+        && checkedPosition < openingEndPosition
+        && !intactFeeds.contains(author)) {
+      requestedFeeds.add(author);
+      return true;
+    }
+    return isOpeningCheckPending();
+  }
+
+  List<MemberId> listRequestedFeeds() {
+    return new ArrayList<>(requestedFeeds);
+  }
+
+  void finishFeedCheck(List<MemberId> authors, boolean areIntact) {
+    authors.forEach(requestedFeeds::remove);
+    if (areIntact) {
+      intactFeeds.addAll(authors);
+    } else {
+      requestedFeeds.clear();
+      requireWholeCheck();
+    }
+  }
+
+  /** Returns whether damage that the log had at its opening is still being searched for. */
   boolean isOpeningCheckPending() {
     for (Retry retry : retries.values()) {
       if (retry.isOpeningCheck || tickCount < MAX_OPENING_TICK_COUNT) {
         return true;
       }
     }
-    return checkedPosition < openingEndPosition;
+    return isWholeCheckRequired && checkedPosition < openingEndPosition;
   }
 
   /** Returns the messages of a segment that count as lost only because they were unreadable. */

@@ -1,6 +1,7 @@
 package io.balticrelay.store.log;
 
 import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.VerifiedRange;
 import io.balticrelay.store.context.StoreContext;
 import io.balticrelay.store.file.Disk;
@@ -9,6 +10,7 @@ import io.balticrelay.store.index.ChannelIndex;
 import io.balticrelay.store.index.Checkpoint;
 import io.balticrelay.store.index.CheckpointWriter;
 import io.balticrelay.store.index.Feed;
+import io.balticrelay.store.index.FeedCheck;
 import io.balticrelay.store.index.FloorFiles;
 import io.balticrelay.store.index.IndexDamagedException;
 import io.balticrelay.store.index.Pruning;
@@ -147,7 +149,13 @@ public final class OpenLog implements Closeable {
             });
     writer = new LogWriter(context, directory, segment);
     durableEnd = index.getEnd();
-    checkSchedule = new CheckSchedule(directory, durableEnd.position());
+    checkSchedule =
+        new CheckSchedule(
+            directory,
+            durableEnd.position(),
+            CheckSchedule.isRecorded(directory, durableEnd.position())
+                ? CheckProgress.readFile(context, directory.getPath())
+                : CheckProgress.NONE);
     openingEndPosition = durableEnd.position();
     renamedSegments =
         new CopyOnWriteArrayList<>(UnreadableSegments.listRenamedFiles(directory.getPath()));
@@ -365,9 +373,8 @@ public final class OpenLog implements Closeable {
   /** Called once a second. */
   void runMaintenance() {
     checkSchedule.advanceTick(durableEnd.position());
-    if (checkSchedule.isOpeningCheckPending()) {
-      reportSlowOpeningCheck();
-    } else if (isPruningDeferred && !isPruning) {
+    reportSlowOpeningCheck();
+    if (isPruningDeferred && !isPruning && !checkSchedule.isOpeningCheckPending()) {
       isPruningDeferred = false;
       long position = pruningEndPosition;
       pruningEndPosition = 0;
@@ -390,11 +397,16 @@ public final class OpenLog implements Closeable {
   }
 
   /**
-   * Starts the next scheduled check of a segment, and runs {@code callback} after it.
+   * Starts the next scheduled check of feeds or of a segment, and runs {@code callback} after it.
    *
-   * @return the size of the segment, at least 1, or 0 if no check is due
+   * @return the size of the segment, or else 1, or 0 if no check is due
    */
   long startDueCheck(Runnable callback) {
+    List<MemberId> authors = checkSchedule.listRequestedFeeds();
+    if (!authors.isEmpty() && !isClosed) {
+      checkFeeds(authors, callback);
+      return 1;
+    }
     long startPosition = isClosed ? CheckSchedule.NO_SEGMENT : checkSchedule.takeDueSegment();
     if (startPosition == CheckSchedule.NO_SEGMENT) {
       return 0;
@@ -402,18 +414,58 @@ public final class OpenLog implements Closeable {
     checkSegment(
         startPosition,
         () -> {
-          checkSchedule.finishDueCheck();
-          callback.run();
+          checkSchedule.finishDueCheck(startPosition);
+          writeCheckProgress(callback);
         });
     return Math.max(
         1,
         Math.min(durableEnd.position(), directory.findEndPosition(startPosition)) - startPosition);
   }
 
-  /** Returns whether the opening check is pending. */
-  public boolean requestOpeningCheck() {
-    isCheckRequested = true;
-    return checkSchedule.isOpeningCheckPending();
+  private void writeCheckProgress(Runnable callback) {
+    if (isClosed || !CheckSchedule.isRecorded(directory, durableEnd.position())) {
+      callback.run();
+      return;
+    }
+    long position = checkSchedule.getProgressPosition();
+    context
+        .committer()
+        .runInBackground(
+            () -> {
+              CheckProgress.writeFile(context, directory.getPath(), position);
+              return callback;
+            });
+  }
+
+  /** Implements {@code MessageStore.requestFeedCheck}. */
+  public boolean requestFeedCheck(MemberId author) {
+    boolean isPending = checkSchedule.requestFeedCheck(author);
+    isCheckRequested |= isPending;
+    return isPending;
+  }
+
+  private void checkFeeds(List<MemberId> authors, Runnable callback) {
+    context
+        .committer()
+        .runInBackground(
+            () -> {
+              // The cached descriptor may be of a file that has been deleted.
+              context.files().evictFiles(directory.getPath());
+              boolean areIntact = authors.stream().allMatch(this::isFeedIntact);
+              return () -> {
+                checkSchedule.finishFeedCheck(authors, areIntact);
+                callback.run();
+              };
+            });
+  }
+
+  private boolean isFeedIntact(MemberId author) {
+    return Boolean.TRUE.equals(
+        tryReadIndex(
+            "check a feed",
+            records ->
+                FeedCheck.isFeedIntact(
+                    index, records, author, openingEndPosition, () -> isClosed)));
   }
 
   private void reportSlowOpeningCheck() {
@@ -506,7 +558,10 @@ public final class OpenLog implements Closeable {
                   updateIndex(() -> index.applyPruning(pruning));
                   isPruningDeferred = false;
                   requestCheckpoint();
-                } else if (checkSchedule.isOpeningCheckPending()) {
+                  return;
+                }
+                checkSchedule.requireWholeCheck();
+                if (checkSchedule.isOpeningCheckPending()) {
                   // After that check, unreadable messages count as lost, and need no read.
                   isPruningDeferred = true;
                 } else {
