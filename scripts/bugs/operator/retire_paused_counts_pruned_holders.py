@@ -9,10 +9,11 @@ Cause: CopyTracker.lacksRetainedMessages compares message counts. The newer mess
 Fix: Compare the peer's floors with the messages that the retiring device holds.
 """
 
+import json
 import sys
 import time
 
-from audit_client import add_laptop, follow_channel, post_text, wait_for_condition, wait_for_count
+from audit_client import add_laptop, decode_message, follow_channel, post_text, read_history, wait_for_condition, wait_for_count
 from cluster import CATCH_UP_TIMEOUT_S
 from netlab import CHANNEL, IS_CONTROL, Lab, start_all, start_connected, wait_until_connected
 from operator_support import (
@@ -51,12 +52,20 @@ def run_scenario(lab: Lab) -> str:
         laptop.stop_process()
     reader = replacements[0]
     follow_channel(reader, CHANNEL)
-    is_complete = poll_condition(lambda: count_texts(reader, texts) == len(texts), CATCH_UP_TIMEOUT_S)
+
+    def count_paged_texts() -> int:
+        """The old posts can reach a replica after their successors, and are then in no default stream."""
+        return len({message["text"] for message in read_history(reader, CHANNEL)} & set(texts))
+
+    is_complete = poll_condition(lambda: count_paged_texts() == len(texts), CATCH_UP_TIMEOUT_S)
     summary = (
         f"the laptop had {held_count} posts with retention off; retire exited with {exit_code};"
-        f" a new follower has {count_texts(reader, texts)} of {len(texts)}"
+        f" a new follower has {count_paged_texts()} of {len(texts)}"
     )
     require_promise(is_complete, summary)
+    body = reader.call_api("GET", f"/v1/channels/{CHANNEL}/messages?backfill=true").body
+    streamed_texts = [decode_message(json.loads(line))["text"] for line in body.splitlines() if line.strip()]
+    require_promise([text for text in streamed_texts if text in texts] == texts, f"the stream with backfill has {streamed_texts}")
     return summary
 
 
