@@ -6,6 +6,6 @@
 - **Fix:** Both use `Channel.lacksMessage`, which also searches for the tag.
 - **Cost:** An index lookup for each range and named channel. If that branch is lost for good, readers are `behind` until a release or `forget-backlog`.
 - **Limits:** Only the sequence number counts under retention, `since`, a floor or damage, where an absent tag may have been removed and would be false evidence,
-  and once the feed is 1,024 messages past the dependency, because each state update may repeat the linear search. An author's higher dependency replaces a lower one.
+  and once the feed is 1,024 messages past the dependency, because each state update may repeat the linear search.
 - **Test:** `DependencyEvidenceTest#dependencyOnAShorterBranchIsEvidence`.
-- **Later:** The tag is ignored only if a floor or damage covers that message (`dependencyOnAShorterBranchIsEvidenceUnderARetentionPolicy`). The limit of 1,024 was [removed too](../../decisions/dependency-evidence-without-limits.md).
+- **Later:** The tag is ignored only if a floor or damage covers that message (`dependencyOnAShorterBranchIsEvidenceUnderARetentionPolicy`). The limit of 1,024 was [removed too](../../decisions/dependency-evidence-without-limits.md). A higher dependency [no longer replaces](../../decisions/evidence-for-each-branch.md) one on another branch.

@@ -199,6 +199,11 @@ public final class HeaderExtension {
     return addTimestamps(inherited, header, fields);
   }
 
+  /** Returns whether an inherited dependency is in the channel of a direct one. */
+  public static boolean hasSideBranch(@Nullable MessageHeader header) {
+    return header != null && parseFields(header).getHasSideBranch();
+  }
+
   /** Returns the inherited dependencies that were saved when the message was signed. */
   public static List<Dependency> getSavedInheritedDependencies(@Nullable MessageHeader header) {
     if (header == null || header.extension().isEmpty()) {
@@ -254,6 +259,8 @@ public final class HeaderExtension {
       savedIndexes.set(index, isSaved.test(inherited.get(index)));
     }
     long[] masks = savedIndexes.toLongArray();
+    Set<ChannelId> directChannels = new HashSet<>();
+    dependencies.forEach(dependency -> directChannels.add(dependency.channel()));
     ReplicationSchema.HeaderExtension.Builder fields =
         parseFields(header).toBuilder()
             .clearTimedTags()
@@ -263,6 +270,8 @@ public final class HeaderExtension {
             .clearInheritedTags()
             .clearFurtherSavedMasks()
             .setSavedInheritedMask(masks.length == 0 ? 0 : masks[0])
+            .setHasSideBranch(
+                inherited.stream().map(Dependency::channel).anyMatch(directChannels::contains))
             .setIsFrontierComplete(isComplete);
     for (int index = 1; index < masks.length; index++) {
       fields.addFurtherSavedMasks(masks[index]);

@@ -275,15 +275,17 @@ final class DependencyReporter {
       for (int index = range.posts().size() - 1; index >= 0; index--) {
         MessageHeader header = range.posts().get(index).header();
         List<Dependency> saved = new ArrayList<>();
+        boolean hasSideBranch = HeaderExtension.hasSideBranch(header);
         if (header != null
-            && header.dependencies().stream()
-                .anyMatch(named -> findTarget(named, reportedDependencyAliases) != null)) {
+            && (hasSideBranch
+                || header.dependencies().stream()
+                    .anyMatch(named -> findTarget(named, reportedDependencyAliases) != null))) {
           saved.addAll(HeaderExtension.getSavedDependencies(header));
         }
-        if (needsInherited) {
+        if (needsInherited || hasSideBranch) {
           saved.addAll(HeaderExtension.getSavedInheritedDependencies(header));
         }
-        saved.forEach(dependency -> addDependency(dependency, reportedDependencyAliases));
+        addDependencies(saved, hasSideBranch, reportedDependencyAliases);
         addLengths(HeaderExtension.getSavedLengths(header));
         if (header != null) {
           header.dependencies().forEach(named -> checkedAliases.add(named.channel()));
@@ -303,15 +305,37 @@ final class DependencyReporter {
     void addLengths(Map<ChannelId, Long> lengths) {
       lengths.forEach(
           (alias, length) ->
-              addDependency(new Dependency(alias, length, 0), reportedLengthAliases));
+              addDependencies(
+                  List.of(new Dependency(alias, length, 0)), false, reportedLengthAliases));
     }
 
-    private void addDependency(Dependency dependency, Set<ChannelId> reportedAliases) {
-      ChannelSession target = findTarget(dependency, reportedAliases);
-      if (target != null) {
-        reportedAliases.add(dependency.channel());
-        target.getCatchUp().addSavedDependency(author, dependency, isBacklog);
+    /** Takes the {@code dependencies} of one header, which has one for each branch of a feed. */
+    private void addDependencies(
+        List<Dependency> dependencies, boolean hasSideBranch, Set<ChannelId> reportedAliases) {
+      List<ChannelId> aliases = new ArrayList<>(0);
+      for (Dependency dependency : dependencies) {
+        ChannelSession target = findTarget(dependency, reportedAliases);
+        if (target != null) {
+          aliases.add(dependency.channel());
+          long chainId = hasSideBranch ? dependency.tag() : getChainId(dependency, dependencies);
+          target.getCatchUp().addSavedDependency(author, chainId, dependency, isBacklog);
+        }
       }
+      reportedAliases.addAll(aliases);
+    }
+
+    /** Only the sole dependencies of an unforked feed's headers follow one another. */
+    private long getChainId(Dependency dependency, List<Dependency> dependencies) {
+      ChannelSession session = sessions.get(source);
+      boolean isSoleChain =
+          dependency.tag() == 0
+              || (session != null
+                  && session.getChannel().getLog().getHeads(author).size() <= 1
+                  && dependencies.stream()
+                          .filter(other -> other.channel().equals(dependency.channel()))
+                          .count()
+                      == 1);
+      return isSoleChain ? source.value() : dependency.tag();
     }
 
     /**

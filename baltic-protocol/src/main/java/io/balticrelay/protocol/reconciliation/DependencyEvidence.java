@@ -11,6 +11,9 @@ import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 
 /**
@@ -21,7 +24,10 @@ import java.util.function.BiPredicate;
 final class DependencyEvidence {
   private static final String STATE_KEY = "dependency-evidence";
   private static final String FORGOTTEN_KEY = "forgotten-dependencies";
-  private static final int MAX_AUTHOR_COUNT = 16_384;
+  private static final int MAX_ENTRY_COUNT = 16_384;
+
+  /** An author's further chains share one entry, so that it cannot displace the other authors. */
+  private static final int MAX_AUTHOR_ENTRY_COUNT = 64;
 
   /** More candidates are written once a second, and not after each change. */
   private static final int MAX_PROMPT_WRITE_COUNT = 16;
@@ -37,11 +43,11 @@ final class DependencyEvidence {
   private final OfferFilter filter;
   private final BiPredicate<MemberId, Dependency> isReleased;
   private final StateStore state;
-  private final Map<MemberId, Candidate> candidates = new LinkedHashMap<>();
-  private final Map<MemberId, Dependency> dependencies = new LinkedHashMap<>();
+  private final NavigableMap<Chain, Candidate> candidates = new TreeMap<>();
+  private final NavigableMap<Chain, Dependency> dependencies = new TreeMap<>();
 
-  /** For each author, the highest live dependency above a candidate that is still missing. */
-  private final Map<MemberId, Candidate> nextCandidates = new LinkedHashMap<>();
+  /** For each chain, the highest live dependency above a candidate that is still missing. */
+  private final Map<Chain, Candidate> nextCandidates = new LinkedHashMap<>();
 
   /** The evidence that an operator has erased. Later headers and statements may repeat it. */
   private final Map<MemberId, Dependency> forgotten = new LinkedHashMap<>();
@@ -54,6 +60,16 @@ final class DependencyEvidence {
   /** A dependency that becomes evidence at {@code dueMillis}, once no peer offers it. */
   private record Candidate(Dependency dependency, long dueMillis) {}
 
+  /** Dependencies of {@code author} of which the highest follows all others. */
+  private record Chain(MemberId author, long id) implements Comparable<Chain> {
+    @Override
+    public int compareTo(Chain other) {
+      return author.equals(other.author)
+          ? Long.compare(id, other.id)
+          : author.compareTo(other.author);
+    }
+  }
+
   DependencyEvidence(
       Channel channel,
       MissingFeeds missingFeeds,
@@ -65,26 +81,33 @@ final class DependencyEvidence {
     this.filter = filter;
     this.isReleased = isReleased;
     state = context.getStore().getChannelState(channel.getId());
-    readDependencies(STATE_KEY, dependencies);
-    readDependencies(FORGOTTEN_KEY, forgotten);
+    readDependencies(
+        STATE_KEY,
+        (author, dependency) ->
+            dependencies.merge(
+                selectChain(author, dependency.tag()),
+                dependency,
+                DependencyEvidence::mergeDependencies));
+    readDependencies(FORGOTTEN_KEY, forgotten::put);
   }
 
-  private void readDependencies(String stateKey, Map<MemberId, Dependency> output) {
+  private void readDependencies(String stateKey, BiConsumer<MemberId, Dependency> output) {
     byte[] value = state.readValue(stateKey);
     ByteBuffer buffer = ByteBuffer.wrap(value == null ? new byte[0] : value);
     for (WireReader reader = new WireReader(buffer); buffer.hasRemaining(); ) {
-      output.put(
+      output.accept(
           MemberId.readFrom(reader),
           Dependency.readFrom(reader).withTimestamp(reader.readVarint()));
     }
   }
 
   /** Takes a saved {@code dependency} of a verified message, which may be part of a backlog. */
-  void addDependency(MemberId author, Dependency dependency, boolean isFromBacklog) {
-    Candidate previous = candidates.get(author);
+  void addDependency(MemberId author, long chainId, Dependency dependency, boolean isFromBacklog) {
+    Chain chain = selectChain(author, chainId);
+    Candidate previous = candidates.get(chain);
     boolean isUseful =
         previous == null
-            ? candidates.size() < MAX_AUTHOR_COUNT
+            ? candidates.size() < MAX_ENTRY_COUNT
             : dependency.sequence() > previous.dependency().sequence()
                 && (isFromBacklog || !isMissing(author, previous.dependency()));
     Dependency erased = forgotten.get(author);
@@ -95,31 +118,43 @@ final class DependencyEvidence {
           previous != null && isMissing(author, previous.dependency())
               ? mergeDependencies(previous.dependency(), dependency)
               : dependency;
-      putCandidate(author, new Candidate(merged, context.getTimeMillis() + delayMillis));
+      putCandidate(chain, new Candidate(merged, context.getTimeMillis() + delayMillis));
     } else if (previous != null
         && dependency.timestampMillis() > previous.dependency().timestampMillis()
         && dependency.sequence() <= previous.dependency().sequence()
         && isMissing(author, dependency)) {
       putCandidate(
-          author,
+          chain,
           new Candidate(
               mergeDependencies(previous.dependency(), dependency), previous.dueMillis()));
     } else if (previous != null
         && !isErased
         && dependency.sequence()
-            > nextCandidates.getOrDefault(author, previous).dependency().sequence()
+            > nextCandidates.getOrDefault(chain, previous).dependency().sequence()
         && isMissing(author, dependency)) {
-      Dependency lower = nextCandidates.getOrDefault(author, previous).dependency();
+      Dependency lower = nextCandidates.getOrDefault(chain, previous).dependency();
       nextCandidates.put(
-          author,
+          chain,
           new Candidate(
               mergeDependencies(lower, dependency), context.getTimeMillis() + LIVE_DELAY_MILLIS));
-      putCandidate(author, previous); // Writes both.
+      putCandidate(chain, previous); // Writes both.
     }
   }
 
-  private void putCandidate(MemberId author, Candidate candidate) {
-    candidates.put(author, candidate);
+  private Chain selectChain(MemberId author, long chainId) {
+    Chain chain = new Chain(author, chainId);
+    Chain first = new Chain(author, Long.MIN_VALUE);
+    Chain last = new Chain(author, Long.MAX_VALUE);
+    return candidates.containsKey(chain)
+            || dependencies.containsKey(chain)
+            || candidates.subMap(first, last).size() + dependencies.subMap(first, last).size()
+                < MAX_AUTHOR_ENTRY_COUNT
+        ? chain
+        : last;
+  }
+
+  private void putCandidate(Chain chain, Candidate candidate) {
+    candidates.put(chain, candidate);
     hasUnwrittenCandidate = true;
     if (candidates.size() > MAX_PROMPT_WRITE_COUNT) {
       return;
@@ -147,7 +182,7 @@ final class DependencyEvidence {
         && channel.getRole() == Channel.Role.FOLLOWER
         && dependencies.entrySet().stream()
             .filter(entry -> entry.getValue().timestampMillis() >= minTimestampMillis)
-            .anyMatch(entry -> isMissing(entry.getKey(), entry.getValue()));
+            .anyMatch(entry -> isMissing(entry.getKey().author, entry.getValue()));
   }
 
   /** Only a floor excludes a message whose timestamp is absent or, in a saved length, a bound. */
@@ -164,10 +199,12 @@ final class DependencyEvidence {
     isDirty |= !dependencies.isEmpty();
     isForgottenDirty |= !dependencies.isEmpty();
     forgotten.entrySet().removeIf(entry -> !isMissing(entry.getKey(), entry.getValue()));
-    if (forgotten.size() + dependencies.size() > MAX_AUTHOR_COUNT) {
+    if (forgotten.size() + dependencies.size() > MAX_ENTRY_COUNT) {
       forgotten.clear();
     }
-    forgotten.putAll(dependencies);
+    dependencies.forEach(
+        (chain, dependency) ->
+            forgotten.merge(chain.author, dependency, DependencyEvidence::mergeDependencies));
     dependencies.clear();
     candidates.clear();
     nextCandidates.clear();
@@ -177,31 +214,34 @@ final class DependencyEvidence {
   /** Called once a second. */
   void runMaintenance() {
     isDirty |=
-        dependencies.entrySet().removeIf(entry -> !isMissing(entry.getKey(), entry.getValue()));
+        dependencies
+            .entrySet()
+            .removeIf(entry -> !isMissing(entry.getKey().author, entry.getValue()));
     candidates.entrySet().removeIf(entry -> resolveCandidate(entry.getKey(), entry.getValue()));
     nextCandidates
         .entrySet()
         .removeIf(entry -> candidates.putIfAbsent(entry.getKey(), entry.getValue()) == null);
     dependencies.forEach(
-        (author, dependency) -> {
-          if (!isOffered(author, dependency)) {
-            filter.requestFloor(author, dependency.sequence());
+        (chain, dependency) -> {
+          if (!isOffered(chain.author, dependency)) {
+            filter.requestFloor(chain.author, dependency.sequence());
           }
         });
     writeState();
   }
 
   /** Returns whether {@code candidate} has become evidence or obsolete. */
-  private boolean resolveCandidate(MemberId author, Candidate candidate) {
+  private boolean resolveCandidate(Chain chain, Candidate candidate) {
+    MemberId author = chain.author;
     Dependency dependency = candidate.dependency();
     if (!isMissing(author, dependency)) {
       return true;
     } else if (context.getTimeMillis() < candidate.dueMillis()
         || isOffered(author, dependency)
-        || dependencies.size() >= MAX_AUTHOR_COUNT) {
+        || dependencies.size() >= MAX_ENTRY_COUNT) {
       return false;
     }
-    dependencies.merge(author, dependency, DependencyEvidence::mergeDependencies);
+    dependencies.merge(chain, dependency, DependencyEvidence::mergeDependencies);
     isDirty = true;
     return true;
   }
@@ -212,7 +252,11 @@ final class DependencyEvidence {
   }
 
   private void writeState() {
-    isForgottenDirty = isForgottenDirty && !tryWriteDependencies(FORGOTTEN_KEY, forgotten);
+    if (isForgottenDirty) {
+      Map<Chain, Dependency> entries = new LinkedHashMap<>();
+      forgotten.forEach((author, dependency) -> entries.put(new Chain(author, 0), dependency));
+      isForgottenDirty = !tryWriteDependencies(FORGOTTEN_KEY, entries);
+    }
     if (isDirty || (candidates.isEmpty() ? hasWrittenCandidate : hasUnwrittenCandidate)) {
       isDirty = !tryWriteDependencies(STATE_KEY, collectDependencies());
       hasWrittenCandidate = !candidates.isEmpty();
@@ -221,29 +265,29 @@ final class DependencyEvidence {
   }
 
   /** No message is in flight across a restart, so the next process takes candidates as evidence. */
-  private Map<MemberId, Dependency> collectDependencies() {
-    Map<MemberId, Dependency> entries = new LinkedHashMap<>(dependencies);
-    for (Map<MemberId, Candidate> pending : List.of(candidates, nextCandidates)) {
+  private Map<Chain, Dependency> collectDependencies() {
+    Map<Chain, Dependency> entries = new LinkedHashMap<>(dependencies);
+    for (Map<Chain, Candidate> pending : List.of(candidates, nextCandidates)) {
       pending.forEach(
-          (author, candidate) ->
-              entries.merge(author, candidate.dependency(), DependencyEvidence::mergeDependencies));
+          (chain, candidate) ->
+              entries.merge(chain, candidate.dependency(), DependencyEvidence::mergeDependencies));
     }
     return entries;
   }
 
-  private boolean tryWriteDependencies(String stateKey, Map<MemberId, Dependency> entries) {
+  private boolean tryWriteDependencies(String stateKey, Map<Chain, Dependency> entries) {
     boolean isWritten = tryWriteWithoutSync(stateKey, entries);
     context.requestSync();
     return isWritten;
   }
 
-  private boolean tryWriteWithoutSync(String stateKey, Map<MemberId, Dependency> entries) {
+  private boolean tryWriteWithoutSync(String stateKey, Map<Chain, Dependency> entries) {
     byte[] value =
         WireWriter.encodeValue(
             writer ->
                 entries.forEach(
-                    (author, dependency) -> {
-                      author.writeTo(writer);
+                    (chain, dependency) -> {
+                      chain.author.writeTo(writer);
                       dependency.writeTo(writer);
                       writer.writeVarint(dependency.timestampMillis());
                     }));

@@ -248,7 +248,6 @@ class DependencyEvidenceTest {
   }
 
   @Test
-  @ExpectedFailure("an author's higher dependency replaces a lower one on another branch")
   void keepsDependencyThatAHigherOneOnAnotherBranchFollows() {
     List<Post> longerBranch = List.of(fleet.createPost(10), fleet.createPost(10));
     long timeMillis = fleet.scheduler.getWallTimeMillis();
@@ -273,6 +272,45 @@ class DependencyEvidenceTest {
     fleet.advanceTime(30_000);
 
     assertThat(getJobsState()).isEqualTo(SyncState.BEHIND);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsDependencyOfAnAuthorThatHasForkedOnlyTheNamedFeed(boolean isReaderLinked) {
+    postJobAndChat(true);
+    if (isReaderLinked) {
+      linkReader();
+    }
+    jobHolders.forEach(FakeDevice::disconnect);
+    List<FakeDevice> newHolders = fleet.addBystanders(3, DeviceClass.LAPTOP);
+    newHolders.forEach(holder -> holder.service.followChannel(JOBS));
+    restartAuthorWithEmptyDisk(newHolders);
+    for (int index = 0; index < 2; index++) {
+      author.service.postMessage(JOBS, fleet.createPost(10), failure -> {});
+      fleet.advanceTime(60_000);
+    }
+    fleet.linkDevices(author, chatHolders.get(0));
+    fleet.advanceTime(20_000);
+    author.postMessage();
+    fleet.advanceTime(20_000);
+    if (!isReaderLinked) {
+      fleet.linkDevices(reader, chatHolders.get(1));
+      fleet.advanceTime(20_000);
+      reader.service.followChannel(JOBS);
+    }
+    fleet.advanceTime(30_000);
+
+    fleet.linkDevices(reader, newHolders.get(0));
+    fleet.advanceTime(30_000);
+
+    assertThat(reader.getLog().getMessageCount()).isEqualTo(2);
+    assertThat(reader.store.openLog(JOBS).getMessageCount()).isEqualTo(2);
+    assertThat(getJobsState()).isEqualTo(SyncState.BEHIND);
+    jobHolders.get(0).restartProcess();
+    jobHolders.get(0).service.followChannel(JOBS);
+    fleet.linkDevices(reader, jobHolders.get(0));
+    fleet.advanceTime(30_000);
+    assertThat(getJobsState()).isEqualTo(SyncState.CURRENT);
   }
 
   private void storeChatMessage(MessageHeader header) {

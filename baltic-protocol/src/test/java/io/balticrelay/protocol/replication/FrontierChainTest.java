@@ -34,7 +34,7 @@ class FrontierChainTest {
   private static MessageHeader appendAfter(MessageHeader predecessor, boolean isSavedNow) {
     Post draft = new Post(1, createHeader(List.of(), List.of()), ByteBuffer.allocate(0));
     return new FrontierChain(CHAT, List.of(predecessor))
-        .appendDraft(draft, dependency -> isSavedNow)
+        .appendDraft(draft, dependency -> isSavedNow, dependency -> false)
         .header();
   }
 
