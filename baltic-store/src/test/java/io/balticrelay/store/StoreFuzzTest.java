@@ -12,6 +12,7 @@ import io.balticrelay.protocol.port.StoreException;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 import io.balticrelay.store.file.Blocks;
+import io.balticrelay.store.file.WriteAheadLog;
 import io.balticrelay.store.index.IndexDamagedException;
 import io.balticrelay.store.index.SortedRun;
 import io.balticrelay.store.record.StoredMessage;
@@ -47,6 +48,20 @@ class StoreFuzzTest {
 
   static Stream<byte[]> createOutboxes() throws IOException {
     return Stream.concat(createSeeds(DiskOutbox.FILE_NAME), createSeeds(StateMap.FILE_NAME));
+  }
+
+  static Stream<byte[]> createWriteAheadLogs() throws IOException {
+    byte[] segment = createSegments().findFirst().orElseThrow();
+    String name = "channel-" + TestStore.CHANNEL + "/0000000000000000.segment";
+    return mutateBytes(
+        Blocks.encodeBlock(
+            writer -> {
+              writer.writeLong(1);
+              writer.writeBuffer(ByteBuffer.wrap(name.getBytes(StandardCharsets.UTF_8)));
+              writer.writeLong(ByteBuffer.wrap(segment).getLong());
+              writer.writeVarint(segment.length);
+              writer.writeBuffer(ByteBuffer.wrap(segment, 0, 16));
+            }));
   }
 
   static Stream<byte[]> createRuns() throws IOException {
@@ -153,6 +168,14 @@ class StoreFuzzTest {
           Files.write(store.directory.resolve(DiskOutbox.FILE_NAME), repairChecksums(input));
           Files.write(store.directory.resolve(StateMap.FILE_NAME), repairChecksums(input));
         });
+  }
+
+  @MethodSource("createWriteAheadLogs")
+  @FuzzTest(maxDuration = "1m")
+  void recoversFromAnyWriteAheadLog(byte[] input) throws IOException {
+    checkStore(
+        store ->
+            Files.write(store.directory.resolve(WriteAheadLog.FILE_NAME), repairChecksums(input)));
   }
 
   /** The store must open, serve well-formed ranges, and keep what is written afterwards. */

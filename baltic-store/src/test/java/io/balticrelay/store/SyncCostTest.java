@@ -4,6 +4,8 @@ import static io.balticrelay.store.TestStore.CHANNEL;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.store.context.StoreLimits;
+import io.balticrelay.store.file.WriteAheadLog;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,7 +16,10 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Counts the syncs that a round makes, since each can take 100 ms on a memory card. */
+/**
+ * Counts the syncs of a round without the write-ahead log, since each can take 100 ms on a memory
+ * card.
+ */
 class SyncCostTest {
   private static final int CHANNEL_COUNT = 20;
 
@@ -25,7 +30,7 @@ class SyncCostTest {
 
   @BeforeEach
   void openStore(@TempDir Path directory) throws IOException {
-    store = new TestStore(directory);
+    store = new TestStore(directory, StoreLimits.DEFAULT.withWal(WriteAheadLog.Limits.DISABLED));
     store.disk.syncListener = syncedPaths::add;
   }
 

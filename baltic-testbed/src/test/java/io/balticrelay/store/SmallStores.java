@@ -2,6 +2,7 @@ package io.balticrelay.store;
 
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.store.context.StoreLimits;
+import io.balticrelay.store.file.WriteAheadLog;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Executor;
@@ -21,7 +22,9 @@ public final class SmallStores {
       Executor diskExecutor,
       MigrationListener listener)
       throws IOException {
-    StoreLimits limits = new StoreLimits(segmentBytes, 2 * segmentBytes);
+    StoreLimits limits =
+        new StoreLimits(segmentBytes, 2 * segmentBytes)
+            .withWal(new WriteAheadLog.Limits(4, 16 * segmentBytes));
     return DiskStore.open(
         new ObservedDisk(isUnreadable, unsyncedWrites),
         directory,

@@ -3,7 +3,10 @@ package io.balticrelay.store.context;
 import io.balticrelay.store.file.DirectoryEntries;
 import io.balticrelay.store.file.Disk;
 import io.balticrelay.store.file.FileCache;
+import io.balticrelay.store.file.Syncable;
+import io.balticrelay.store.file.WriteAheadLog;
 import java.io.Closeable;
+import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
@@ -36,6 +39,10 @@ public final class AppendFile implements Closeable {
   private volatile long entryVersion;
 
   private volatile boolean isClosed;
+
+  // The name and the id by which the write-ahead log refers to the file, from its first entry.
+  private @Nullable String walName;
+  private long walFileId;
 
   /**
    * A failed sync, or the loss of the file. Permanent, because the operating system may drop the
@@ -102,6 +109,53 @@ public final class AppendFile implements Closeable {
     }
   }
 
+  /** Implements {@link Syncable.Commit#addWrites} for the first {@code targetSize} bytes. */
+  public boolean addPrefix(WriteAheadLog.Batch batch, long targetSize) {
+    long position = syncedSize;
+    if (targetSize <= position) {
+      return true;
+    }
+    // A replay creates no file, so the first sync is the file's own.
+    if (position < Long.BYTES || targetSize - position > WriteAheadLog.MAX_ENTRY_BYTES) {
+      return false;
+    }
+    try {
+      requireUsableFile();
+      if (walName == null) {
+        walFileId = ByteBuffer.wrap(readBytes(0, Long.BYTES)).getLong();
+        walName = context.wal().getName(path);
+      }
+      byte[] bytes = readBytes(position, (int) (targetSize - position));
+      requireSameFile(targetSize);
+      batch.addEntry(walName, walFileId, position, bytes, () -> raiseSyncedSize(targetSize));
+      return true;
+    } catch (IOException e) {
+      return false; // The file's own sync decides.
+    }
+  }
+
+  private byte[] readBytes(long position, int byteCount) throws IOException {
+    byte[] bytes = new byte[byteCount];
+    ByteBuffer buffer = ByteBuffer.wrap(bytes);
+    context.files().fillBuffer(path, position, buffer);
+    if (buffer.remaining() < byteCount) {
+      throw new EOFException(path + " ends before byte " + (position + byteCount));
+    }
+    return bytes;
+  }
+
+  private synchronized void raiseSyncedSize(long size) {
+    syncedSize = Math.max(syncedSize, size);
+  }
+
+  private void requireSameFile(long minSize) throws IOException {
+    BasicFileAttributes attributes = Files.readAttributes(path, BasicFileAttributes.class);
+    // Windows has no file keys, but an earlier copy of the file lacks the last write.
+    if (!Objects.equals(fileKey, attributes.fileKey()) || attributes.size() < minSize) {
+      throw new NoSuchFileException(path.toString(), null, "another program has replaced it");
+    }
+  }
+
   /** Makes the first {@code targetSize} bytes durable at the path. Callable from any thread. */
   public synchronized void syncPrefix(long targetSize) throws IOException {
     if (targetSize <= syncedSize && syncFailure == null) {
@@ -110,11 +164,7 @@ public final class AppendFile implements Closeable {
     requireUsableFile();
     try (FileCache.OpenFile file = openFile()) {
       file.channel.force(false);
-      BasicFileAttributes attributes = Files.readAttributes(path, BasicFileAttributes.class);
-      // Windows has no file keys, but an earlier copy of the file lacks the last write.
-      if (!Objects.equals(fileKey, attributes.fileKey()) || attributes.size() < targetSize) {
-        throw new NoSuchFileException(path.toString(), null, "another program has replaced it");
-      }
+      requireSameFile(targetSize);
       context.lock().recordSync();
       context.entries().syncEntry(path, entryVersion);
       entryVersion = DirectoryEntries.DURABLE;

@@ -10,6 +10,7 @@ import io.balticrelay.store.file.FileCache;
 import io.balticrelay.store.file.GroupCommitter;
 import io.balticrelay.store.file.SpaceReserve;
 import io.balticrelay.store.file.StoreLock;
+import io.balticrelay.store.file.WriteAheadLog;
 import io.balticrelay.store.record.RecentRecords;
 import io.balticrelay.store.row.PageCache;
 import java.io.IOException;
@@ -28,6 +29,7 @@ public record StoreContext(
     RecentRecords recentRecords,
     MemberId self,
     StoreLimits limits,
+    WriteAheadLog wal,
     GroupCommitter committer,
     Listener listener) {
   public Path getDirectory() {

@@ -1,5 +1,7 @@
 package io.balticrelay.store.context;
 
+import io.balticrelay.store.file.WriteAheadLog;
+
 /**
  * Sizes that tests reduce.
  *
@@ -7,11 +9,22 @@ package io.balticrelay.store.context;
  * @param memtableBytes the weight of a memtable after which its log writes a checkpoint
  * @param heapShareBytes the limit on the rows of one index that a full disk leaves in memory
  */
-public record StoreLimits(int segmentBytes, int memtableBytes, long heapShareBytes) {
-  public static final StoreLimits DEFAULT = new StoreLimits(32 << 20, 3 << 20);
+public record StoreLimits(
+    int segmentBytes, int memtableBytes, long heapShareBytes, WriteAheadLog.Limits wal) {
+  public static final StoreLimits DEFAULT =
+      new StoreLimits(32 << 20, 3 << 20).withWal(WriteAheadLog.Limits.DEFAULT);
 
   public StoreLimits(int segmentBytes, int memtableBytes) {
     this(segmentBytes, memtableBytes, Runtime.getRuntime().maxMemory() / 4);
+  }
+
+  /** Creates limits without a write-ahead log. */
+  public StoreLimits(int segmentBytes, int memtableBytes, long heapShareBytes) {
+    this(segmentBytes, memtableBytes, heapShareBytes, WriteAheadLog.Limits.DISABLED);
+  }
+
+  public StoreLimits withWal(WriteAheadLog.Limits limits) {
+    return new StoreLimits(segmentBytes, memtableBytes, heapShareBytes, limits);
   }
 
   /** Returns the size of the {@code SpaceReserve}. A checkpoint of one memtable is smaller. */

@@ -41,6 +41,7 @@ public final class GroupCommitter {
   private final Executor protocolExecutor;
   private final Executor diskExecutor;
   private final StoreLock lock;
+  private final WriteAheadLog wal;
   private final Consumer<StoreException> failureListener;
   private final Set<Syncable> modifiedFiles = new LinkedHashSet<>();
   private final Deque<Request> requests = new ArrayDeque<>();
@@ -60,11 +61,14 @@ public final class GroupCommitter {
       Executor protocolExecutor,
       Executor diskExecutor,
       StoreLock lock,
+      WriteAheadLog wal,
       Consumer<StoreException> failureListener) {
+    this.wal = wal;
     this.protocolExecutor = protocolExecutor;
     this.diskExecutor = diskExecutor;
     this.lock = lock;
     this.failureListener = failureListener;
+    wal.setBackgroundExecutor(this::runInBackground);
   }
 
   public void markModified(Syncable file) {
@@ -124,6 +128,7 @@ public final class GroupCommitter {
 
   public void close() {
     isClosed = true;
+    wal.close();
   }
 
   public boolean isSyncHung(ChannelId channel) {
@@ -140,6 +145,7 @@ public final class GroupCommitter {
 
   /** Called once a second. Lets the running round continue without a file whose sync hangs. */
   public void runMaintenance() {
+    wal.runMaintenance();
     for (FileSync hung : hungSyncs) {
       if (++hung.tickCount % REPORT_INTERVAL_TICK_COUNT == 0) {
         reportHungSync(hung);
@@ -194,8 +200,15 @@ public final class GroupCommitter {
     List<Syncable> files = new ArrayList<>(modifiedFiles);
     files.removeIf(file -> hungChannels.contains(file.getChannel()));
     files.forEach(modifiedFiles::remove);
+    List<Syncable.Commit> commits = new ArrayList<>();
     for (Syncable file : files) {
-      round.syncs.add(new FileSync(file));
+      FileSync sync = new FileSync(file);
+      round.syncs.add(sync);
+      commits.add(sync.commit);
+    }
+    round.batch = files.isEmpty() ? null : wal.beginBatch(commits);
+    if (round.batch != null) {
+      round.syncs.add(0, new FileSync(round.batch));
     }
     if (files.isEmpty()) {
       round.runWorker();
@@ -293,13 +306,23 @@ public final class GroupCommitter {
     /** The hung syncs that the round cannot leave. */
     final List<FileSync> overdueSyncs = new ArrayList<>(0);
 
+    /** The first of {@link #syncs}, if the round uses the write-ahead log. */
+    WriteAheadLog.@Nullable Batch batch;
+
     boolean isStalled() {
       return !overdueSyncs.isEmpty() && overdueSyncs.stream().anyMatch(FileSync::isRunning);
     }
 
     /** Runs as the first worker, and starts the others. */
     void syncFiles() {
-      int helperCount = Math.min(syncs.size(), MAX_WORKER_COUNT) - 1;
+      int fileCount = syncs.size();
+      if (batch != null) {
+        if (!runSync(nextIndex.getAndIncrement())) {
+          return;
+        }
+        fileCount -= 1 + batch.getCoveredCount();
+      }
+      int helperCount = Math.max(0, Math.min(fileCount, MAX_WORKER_COUNT) - 1);
       workerCount.addAndGet(helperCount);
       for (int index = 0; index < helperCount; index++) {
         startWorker();
@@ -313,16 +336,24 @@ public final class GroupCommitter {
       }
     }
 
+    /** Returns false if the sync has hung, so that another worker has replaced the caller. */
+    private boolean runSync(int index) {
+      FileSync sync = syncs.get(index);
+      sync.syncFile();
+      if (sync.isSettled.compareAndSet(false, true)) {
+        return true;
+      }
+      StoreException storeLoss = checkStore();
+      scheduleTask(() -> finishHungSync(sync, storeLoss));
+      return false;
+    }
+
     /** The last worker to end finishes the round. */
     void runWorker() {
       for (int index = nextIndex.getAndIncrement();
           index < syncs.size();
           index = nextIndex.getAndIncrement()) {
-        FileSync sync = syncs.get(index);
-        sync.syncFile();
-        if (!sync.isSettled.compareAndSet(false, true)) {
-          StoreException storeLoss = checkStore();
-          scheduleTask(() -> finishHungSync(sync, storeLoss));
+        if (!runSync(index)) {
           return;
         }
       }

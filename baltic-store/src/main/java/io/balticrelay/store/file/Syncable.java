@@ -18,6 +18,15 @@ public interface Syncable {
 
   /** One sync of one file. */
   interface Commit {
+    /**
+     * Offers the writes to a write-ahead log, before {@link #syncWrites}. Runs on a sync thread.
+     *
+     * @return whether the sync of {@code batch} makes that of the file unnecessary
+     */
+    default boolean addWrites(WriteAheadLog.Batch batch) {
+      return false;
+    }
+
     /** Runs on a sync thread. */
     void syncWrites() throws IOException;
 

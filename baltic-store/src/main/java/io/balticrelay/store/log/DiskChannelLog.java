@@ -20,6 +20,7 @@ import io.balticrelay.protocol.port.ReadStatus;
 import io.balticrelay.protocol.port.StoreException;
 import io.balticrelay.store.context.StoreContext;
 import io.balticrelay.store.file.Syncable;
+import io.balticrelay.store.file.WriteAheadLog;
 import io.balticrelay.store.index.ChannelIndex;
 import io.balticrelay.store.index.Checkpoint;
 import io.balticrelay.store.index.Feed;
@@ -610,6 +611,11 @@ public final class DiskChannelLog implements ChannelLog, Syncable, Closeable {
     boolean wasRecovering = isRecoveryRunning;
     Runnable publication = log.prepareCommit();
     return new Commit() {
+      @Override
+      public boolean addWrites(WriteAheadLog.Batch batch) {
+        return isUsable && segment.addPrefix(batch, segmentSize);
+      }
+
       @Override
       public void syncWrites() throws IOException {
         if (!isUsable) {

@@ -67,6 +67,26 @@ final class LogRecovery {
   }
 
   /**
+   * Replays the write-ahead log into the files of {@code logDirectory}, unless that keeps failing.
+   */
+  static void restoreSegments(StoreContext context, Path logDirectory) throws IOException {
+    // Each segment's name is a position, which starts with zeros.
+    Path prefix = logDirectory.resolve("0");
+    ReadErrorTimeout timeout = new ReadErrorTimeout(context);
+    try {
+      context.wal().restoreFiles(prefix);
+    } catch (IOException e) {
+      if (!timeout.recordFailure(prefix)) {
+        throw e;
+      }
+      context.wal().abandonFiles(prefix);
+      context.reportFailure(
+          "restore the last records, which peers must supply again,", logDirectory, e);
+    }
+    timeout.resetTimeout(prefix);
+  }
+
+  /**
    * Passes every record after {@code checkpoint} to {@code consumer}, makes them all durable unless
    * the store is read-only, and returns the log's end.
    */

@@ -188,6 +188,7 @@ public final class OpenLog implements Closeable {
       throws IOException {
     Path path = SegmentDirectory.getChannelPath(context.getDirectory(), channel);
     Path checkpointPath = path.resolve(Checkpoint.FILE_NAME);
+    LogRecovery.restoreSegments(context, path);
     FloorFiles floors = new FloorFiles(context, path);
     Checkpoint checkpoint = null;
     boolean isCheckpointUnreadable = false;

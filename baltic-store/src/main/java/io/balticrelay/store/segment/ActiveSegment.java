@@ -2,6 +2,7 @@ package io.balticrelay.store.segment;
 
 import io.balticrelay.store.context.AppendFile;
 import io.balticrelay.store.context.StoreContext;
+import io.balticrelay.store.file.WriteAheadLog;
 import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
 import java.io.IOException;
@@ -98,6 +99,11 @@ public final class ActiveSegment implements Closeable {
     records.appendBytes(record);
     headerBytes += headerBlock.length;
     unwrittenEntries.add(new IndexEntry(headerBlock, records.getSize()));
+  }
+
+  /** See {@link AppendFile#addPrefix}. */
+  public boolean addPrefix(WriteAheadLog.Batch batch, long targetSize) {
+    return predecessor == null && records.addPrefix(batch, targetSize);
   }
 
   /** Makes the first {@code targetSize} bytes durable, and indexes them. Any thread may call it. */

@@ -12,6 +12,7 @@ import io.balticrelay.store.file.Blocks;
 import io.balticrelay.store.file.Disk;
 import io.balticrelay.store.file.Syncable;
 import io.balticrelay.store.file.UnreadableFileException;
+import io.balticrelay.store.file.WriteAheadLog;
 import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
 import java.io.IOException;
@@ -26,6 +27,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -157,6 +159,11 @@ final class CompactingLog implements Syncable, Closeable {
     long size = updateEnd;
     return new Commit() {
       @Override
+      public boolean addWrites(WriteAheadLog.Batch batch) {
+        return current.addPrefix(batch, size);
+      }
+
+      @Override
       public void syncWrites() throws IOException {
         current.syncPrefix(size);
       }
@@ -191,6 +198,7 @@ final class CompactingLog implements Syncable, Closeable {
    */
   private long replayOrSetReadOnly() throws IOException {
     try {
+      context.wal().restoreFiles(path);
       return replayUpdates();
     } catch (UnreadableFileException | FileSystemException e) {
       if (channel != null || e instanceof AccessDeniedException) {
@@ -249,7 +257,11 @@ final class CompactingLog implements Syncable, Closeable {
     if (type != SYNC_MARKER) {
       throw new MalformedDataException("unknown block type " + type);
     }
-    return reader.readVarint();
+    long syncedBytes = reader.readVarint();
+    if (syncedBytes == 0) {
+      reader.readLong(); // The id of a rewritten file.
+    }
+    return syncedBytes;
   }
 
   /** The marker needs no sync of its own: it matters only if the bytes before it get damaged. */
@@ -301,6 +313,7 @@ final class CompactingLog implements Syncable, Closeable {
     private final boolean isOldFileUsable = !isUnusable();
     private boolean isOldFileClosed;
     private long newSize = -1;
+    private final long fileId = ThreadLocalRandom.current().nextLong();
 
     Rewrite() {
       state.emitSnapshot(snapshot::add);
@@ -336,6 +349,14 @@ final class CompactingLog implements Syncable, Closeable {
     }
 
     private void emitBlocks(OutputStream output) throws IOException {
+      // A unique first block keeps the write-ahead log's entries for the old file out of this one.
+      output.write(
+          Blocks.encodeBlock(
+              writer -> {
+                writer.writeByte(SYNC_MARKER);
+                writer.writeVarint(0);
+                writer.writeLong(fileId);
+              }));
       for (Consumer<WireWriter> encoder : snapshot) {
         output.write(encodeCopies(encoder));
       }

@@ -122,7 +122,8 @@ class DiskOutboxTest {
     store.syncStore();
     store.disk.isSyncFailing = false;
     assertThat(store.syncStore()).isNull();
-    TestStore.flipByte(file, Blocks.FRAME_BYTES);
+    int idBlockBytes = Blocks.decodeBlockBytes(ByteBuffer.wrap(Files.readAllBytes(file)).getInt());
+    TestStore.flipByte(file, idBlockBytes + Blocks.FRAME_BYTES);
     store.restartStore();
     assertThat(getOutbox().getPendingPosts(CHANNEL)).isEqualTo(posts.subList(1, posts.size()));
   }

@@ -1,0 +1,112 @@
+package io.balticrelay.store.file;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+
+/**
+ * The entries of a {@link WriteAheadLog} that their own files may lack after a power loss or a
+ * failed sync. A replay writes the bytes that a file already has or has had, so it is idempotent
+ * and may overlap appends. It never creates a file. Thread-safe.
+ */
+final class WalReplay {
+  private final Disk disk;
+  private final StoreLock lock;
+  private final SpaceReserve reserve;
+
+  /** Guarded by this. */
+  private final Map<String, List<WalEntry>> entriesByName = new TreeMap<>();
+
+  WalReplay(Disk disk, StoreLock lock, SpaceReserve reserve) {
+    this.disk = disk;
+    this.lock = lock;
+    this.reserve = reserve;
+  }
+
+  synchronized void addEntries(List<WalEntry> entries) {
+    for (WalEntry entry : entries) {
+      entriesByName.computeIfAbsent(entry.name(), unused -> new ArrayList<>()).add(entry);
+    }
+  }
+
+  synchronized int getFileCount() {
+    return entriesByName.size();
+  }
+
+  synchronized List<String> listFiles(Predicate<String> isSelected) {
+    List<String> names = new ArrayList<>(entriesByName.keySet());
+    names.removeIf(isSelected.negate());
+    return names;
+  }
+
+  synchronized void removeFile(String name) {
+    entriesByName.remove(name);
+  }
+
+  private synchronized List<WalEntry> listEntries(String name) {
+    return new ArrayList<>(entriesByName.getOrDefault(name, List.of()));
+  }
+
+  /**
+   * Writes the entries of one file again, since a failed sync may have dropped their pages.
+   *
+   * @param isSyncRequired whether the bytes must be durable afterwards, and not only readable
+   */
+  void replayFile(String name, boolean isSyncRequired) throws IOException {
+    lock.requireIntactStore();
+    Path path = lock.getDirectory().resolve(name);
+    // A descriptor of its own gets each sync error, even one that another has already reported.
+    try (FileChannel file =
+        disk.openFile(path, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+      long fileId = WalEntry.readFileId(path, file);
+      List<WalEntry> entries = listEntries(name);
+      if (entries.removeIf(entry -> entry.fileId() != fileId) && isSyncRequired) {
+        // A power loss could otherwise undo the replacement, and return a file without these
+        // entries.
+        disk.syncDirectory(Disk.getParent(path));
+      }
+      for (WalEntry run : mergeAdjacentEntries(entries)) {
+        // A file that ends earlier is an older copy, which the entry does not continue.
+        if (run.position() <= file.size() && (isSyncRequired || !hasBytes(path, file, run))) {
+          reserve.writeWithReserve(
+              () -> Disk.writeFully(file, ByteBuffer.wrap(run.bytes()), run.position()));
+        }
+      }
+      if (isSyncRequired) {
+        file.force(false);
+      }
+    } catch (NoSuchFileException expected) {
+      // The file has been pruned, renamed or deleted.
+    }
+  }
+
+  private static boolean hasBytes(Path path, FileChannel file, WalEntry entry) throws IOException {
+    ByteBuffer stored = ByteBuffer.allocate(entry.bytes().length);
+    Disk.readFully(path, file, stored, entry.position());
+    return stored.equals(ByteBuffer.wrap(entry.bytes()));
+  }
+
+  private static List<WalEntry> mergeAdjacentEntries(List<WalEntry> entries) {
+    List<WalEntry> runs = new ArrayList<>();
+    for (int index = 0; index < entries.size(); ) {
+      WalEntry first = entries.get(index);
+      ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+      while (index < entries.size()
+          && entries.get(index).position() == first.position() + bytes.size()) {
+        byte[] next = entries.get(index++).bytes();
+        bytes.write(next, 0, next.length);
+      }
+      runs.add(new WalEntry(first.name(), first.fileId(), first.position(), bytes.toByteArray()));
+    }
+    return runs;
+  }
+}
