@@ -24,3 +24,5 @@ the phone's bytes in each direction. By reading, the phone becomes the root of e
 certificates. Withholding the phone's until it knew the laptop's root made it worse: no exchange within 70 s (one run). The phone still received
 five heartbeats of 109 kB, and heartbeats without certificates have 17 kB. A fix probably has to pace the beacons across heartbeats, and extend the
 roots' timeouts to match.
+
+Fixed by [covered channels](../../decisions/covered-channels.md).

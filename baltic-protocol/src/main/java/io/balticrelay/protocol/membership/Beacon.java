@@ -16,8 +16,10 @@ import org.jspecify.annotations.Nullable;
  * @param token the value whose {@code counter}-fold hash is {@code anchor}
  * @param distance the cost of the sender's route to the root
  * @param isDiscoveryComplete whether the sender expects no other component of the channel
- * @param certificate omitted if the receiver has sent a beacon with the same anchor
+ * @param certificate sent once on a link, unless the receiver has sent a beacon with the same
+ *     anchor
  * @param silentContacts in a directory's scope, the contacts that do not reply to the root
+ * @param isCovered whether the sender needs no counter, neither for itself nor for a neighbor
  */
 public record Beacon(
     ChannelId scope,
@@ -27,7 +29,19 @@ public record Beacon(
     int distance,
     boolean isDiscoveryComplete,
     @Nullable RootCertificate certificate,
-    List<InetSocketAddress> silentContacts) {
+    List<InetSocketAddress> silentContacts,
+    Proximity proximity,
+    boolean isCovered) {
+  /** How the sender would notice the loss of the root without counters. */
+  public enum Proximity {
+    /** It would not. */
+    DISTANT,
+    /** Two of its neighbors are adjacent, so at least one correct member would report it. */
+    NEAR,
+    /** It is linked to the root, or is the root. */
+    ADJACENT
+  }
+
   /** The distance of a member that has no route. */
   static final int MAX_DISTANCE = 127;
 
@@ -40,12 +54,46 @@ public record Beacon(
       int distance,
       boolean isDiscoveryComplete,
       @Nullable RootCertificate certificate) {
-    this(scope, anchor, counter, token, distance, isDiscoveryComplete, certificate, List.of());
+    this(
+        scope,
+        anchor,
+        counter,
+        token,
+        distance,
+        isDiscoveryComplete,
+        certificate,
+        List.of(),
+        Proximity.DISTANT,
+        false);
   }
 
   Beacon withoutCertificate() {
     return new Beacon(
-        scope, anchor, counter, token, distance, isDiscoveryComplete, null, silentContacts);
+        scope,
+        anchor,
+        counter,
+        token,
+        distance,
+        isDiscoveryComplete,
+        null,
+        silentContacts,
+        proximity,
+        isCovered);
+  }
+
+  /** Returns all that this beacon says except for the counter and the certificate. */
+  Beacon toRoute() {
+    return new Beacon(
+        scope,
+        anchor,
+        0,
+        0,
+        distance,
+        isDiscoveryComplete,
+        null,
+        silentContacts,
+        proximity,
+        isCovered);
   }
 
   static Beacon fromProto(MembershipSchema.Beacon fields) {
@@ -57,7 +105,9 @@ public record Beacon(
         WireReader.requireCount("distance", fields.getDistance(), MAX_DISTANCE),
         !fields.getIsDiscovering(),
         fields.hasCertificate() ? RootCertificate.fromProto(fields.getCertificate()) : null,
-        WireReader.decodeAddresses(fields.getSilentContacts(), ContactSearch.MAX_REPORTED_COUNT));
+        WireReader.decodeAddresses(fields.getSilentContacts(), ContactSearch.MAX_REPORTED_COUNT),
+        WireReader.decodeEnum(fields.getProximity(), Proximity.values()),
+        fields.getIsCovered());
   }
 
   MembershipSchema.Beacon toProto() {
@@ -68,7 +118,9 @@ public record Beacon(
             .setCounter(counter)
             .setToken(token)
             .setDistance(distance)
-            .setIsDiscovering(!isDiscoveryComplete);
+            .setIsDiscovering(!isDiscoveryComplete)
+            .setProximity(WireWriter.encodeEnum(proximity))
+            .setIsCovered(isCovered);
     if (certificate != null) {
       fields.setCertificate(certificate.toProto());
     }

@@ -1,54 +1,91 @@
 package io.balticrelay.protocol.membership;
 
 import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.overlay.PeerDescriptor;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
 /**
- * Shortens the heartbeats of one link whose ends share many channels, since those could fill a slow
- * access link. A peer that is no farther from a channel's root has a route without this member. It
- * gets that channel's beacon only after a change other than the counter's, and no certificate.
+ * Selects the beacons of one link: those that have changed, and those whose counter the peer needs.
+ * A channel's certificate is sent once.
  */
 final class BeaconFilter {
-  private record Route(long anchor, int distance, boolean isDiscoveryComplete) {}
+  /** With more scopes, only probes carry certificates, and each waits for the previous reply. */
+  private static final int MAX_CERTIFICATE_COUNT = Scopes.MANY_SCOPE_COUNT;
 
-  private final Map<ChannelId, Route> sentRoutes = new HashMap<>(0);
-  private boolean mayPeerBeSlow;
+  private final Map<ChannelId, SentBeacon> sentBeacons = new HashMap<>(8);
+  private boolean hasWithheldCertificates;
+  private boolean isAwaitingReply;
 
-  /** Returns those of {@code beacons} that the peer of {@code link} needs. */
-  List<Beacon> selectBeacons(List<Beacon> beacons, ActiveLink link, RootElection election) {
-    mayPeerBeSlow |= !link.getDescriptor().isLaptop() || link.isCongested();
-    if (beacons.size() <= Scopes.MANY_SCOPE_COUNT
-        || !(election.mayHaveSlowUplink() || mayPeerBeSlow)) {
-      sentRoutes.clear();
-      return beacons;
+  private record SentBeacon(Beacon route, boolean hasCertificate) {}
+
+  void retainScopes(PeerDescriptor member) {
+    sentBeacons.keySet().removeIf(scope -> !Scopes.includesPeer(member, scope));
+  }
+
+  /** Returns whether a probe should carry the next batch of certificates now. */
+  boolean isBatchDue() {
+    return hasWithheldCertificates && !isAwaitingReply;
+  }
+
+  void recordReply() {
+    isAwaitingReply = false;
+  }
+
+  /**
+   * Returns those of {@code beacons}, which all have certificates, that the peer of {@code link}
+   * needs.
+   *
+   * @param includesCounters false on an idle link, whose ends get their counters from others
+   */
+  List<Beacon> selectBeacons(
+      List<Beacon> beacons, ActiveLink link, Heartbeat.Kind kind, boolean includesCounters) {
+    boolean hasManyScopes = beacons.size() > Scopes.MANY_SCOPE_COUNT;
+    if (hasManyScopes) {
+      // The peer's other neighbors have other roots near them, and so start with other scopes.
+      beacons.sort(Comparator.comparingInt(Beacon::distance));
     }
-    Map<ChannelId, Route> previousRoutes = new HashMap<>(sentRoutes);
-    sentRoutes.clear();
     List<Beacon> selected = new ArrayList<>();
+    boolean isBatch = hasManyScopes && kind == Heartbeat.Kind.PROBE && isBatchDue();
+    isAwaitingReply |= isBatch;
+    // The peer's first heartbeat shows which certificates it lacks.
+    int maxCount = !hasManyScopes || (isBatch && link.hasHeartbeat) ? MAX_CERTIFICATE_COUNT : 0;
+    int certificateCount = 0;
     for (Beacon beacon : beacons) {
       ActiveLink.PeerRoot peerRoot = link.peerRoots.get(beacon.scope());
-      boolean hasOwnRoute =
-          peerRoot != null
-              && election.hasSameRoot(beacon.scope(), link)
-              && peerRoot.distance() <= beacon.distance()
-              && peerRoot.distance() < Beacon.MAX_DISTANCE;
-      // The first heartbeat of the peer will show whether it lacks the certificate.
-      if (Scopes.isDirectory(beacon.scope()) || (peerRoot != null && !hasOwnRoute)) {
-        selected.add(beacon);
-        continue;
-      }
-      Route route = new Route(beacon.anchor(), beacon.distance(), beacon.isDiscoveryComplete());
-      if (!route.equals(previousRoutes.get(beacon.scope()))) {
-        selected.add(beacon.withoutCertificate());
-      }
-      // A peer with another anchor cannot attribute the beacon, and needs it again.
-      if (peerRoot == null || peerRoot.anchor() == beacon.anchor()) {
-        sentRoutes.put(beacon.scope(), route);
+      Beacon peer = peerRoot == null ? null : peerRoot.beacon();
+      boolean hasSameAnchor = peer != null && peer.anchor() == beacon.anchor();
+      SentBeacon sent = sentBeacons.get(beacon.scope());
+      boolean wasCertified =
+          sent != null && sent.hasCertificate && sent.route.anchor() == beacon.anchor();
+      // At the peer, the beacon of an expired directory may have replaced the certificate.
+      boolean isDirectory = Scopes.isDirectory(beacon.scope());
+      boolean isCertified =
+          !hasSameAnchor && (isDirectory || (!wasCertified && ++certificateCount <= maxCount));
+      SentBeacon next = new SentBeacon(beacon.toRoute(), wasCertified || isCertified);
+      boolean needsCounter =
+          isDirectory
+              || (peer == null
+                  ? !hasManyScopes
+                  : !hasSameAnchor || needsCounter(peer, beacon, hasManyScopes));
+      if (!next.equals(sent) || (includesCounters && needsCounter)) {
+        selected.add(isCertified ? beacon : beacon.withoutCertificate());
+        sentBeacons.put(beacon.scope(), next);
       }
     }
+    hasWithheldCertificates = certificateCount > maxCount;
     return selected;
+  }
+
+  /** With many scopes, a peer gets no spare counters from members that are not on its route. */
+  private static boolean needsCounter(Beacon peer, Beacon own, boolean hasManyScopes) {
+    return !peer.isCovered()
+        && (!hasManyScopes
+            || (peer.proximity() == Beacon.Proximity.ADJACENT
+                ? own.distance() == 0
+                : peer.distance() > own.distance() || peer.distance() == Beacon.MAX_DISTANCE));
   }
 }

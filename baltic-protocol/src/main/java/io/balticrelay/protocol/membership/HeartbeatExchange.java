@@ -1,13 +1,13 @@
 package io.balticrelay.protocol.membership;
 
 import io.balticrelay.protocol.identity.ChannelId;
-import io.balticrelay.protocol.identity.Identifiers;
 import io.balticrelay.protocol.link.FailureDetector;
 import io.balticrelay.protocol.link.LocalMember;
 import io.balticrelay.protocol.link.ProcessClock;
 import io.balticrelay.protocol.link.RateLimiter;
 import io.balticrelay.protocol.link.Session;
 import io.balticrelay.protocol.link.SessionTable;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -112,12 +112,12 @@ final class HeartbeatExchange {
       link.idleTickCount = Math.min(ACTIVE_TICK_COUNT, link.idleTickCount + 1);
       // All intervals divide the longest, so the heartbeats of a device wake its radio together.
       link.isHeartbeatDue = elapsedMillis % intervalMillis == 0;
-      if (link.isHeartbeatDue || requestMillis < intervalMillis) {
+      boolean isProbe = requestMillis < intervalMillis || link.needsProbe;
+      link.needsProbe = false;
+      if (link.isHeartbeatDue || isProbe) {
         link.ownRequestMillis = requestMillis;
         applyInterval(link);
-        sendHeartbeat(
-            link.session,
-            requestMillis < intervalMillis ? Heartbeat.Kind.PROBE : Heartbeat.Kind.UNSOLICITED);
+        sendHeartbeat(link.session, isProbe ? Heartbeat.Kind.PROBE : Heartbeat.Kind.UNSOLICITED);
       }
     }
 
@@ -154,7 +154,7 @@ final class HeartbeatExchange {
           activeView.selectLinks(link -> link.getDescriptor().isLaptop() && !link.isCongested());
       laptops.sort(Comparator.comparingInt(link -> -link.peerRoots.size()));
       for (ActiveLink laptop : laptops) {
-        if (nextHops.keySet().removeIf(scope -> election.hasSameRoot(scope, laptop))) {
+        if (nextHops.keySet().removeIf(scope -> election.canSupplyCounters(scope, laptop))) {
           monitoredLinks.add(laptop);
         }
       }
@@ -215,22 +215,22 @@ final class HeartbeatExchange {
     ActiveLink.PeerRoot peerRoot = link.peerRoots.get(scope);
     return peerRoot == null
         || !election.hasSameRoot(scope, link)
-        || (!peerRoot.isDiscoveryComplete() && isDiscoveryComplete.test(scope));
+        || (!peerRoot.beacon().isDiscoveryComplete() && isDiscoveryComplete.test(scope));
   }
 
   void sendHeartbeat(Session session, Heartbeat.Kind kind) {
     ActiveLink link = activeView.findLink(session);
-    List<Beacon> beacons = List.of();
+    List<Beacon> beacons = new ArrayList<>();
     if (link != null) {
-      beacons = election.createBeacons(link, isDiscoveryComplete);
-      long rootsHash = hashRoots(beacons);
-      // Neither end of an idle link takes its counters from the other.
-      if (isIdle(link) && kind == Heartbeat.Kind.UNSOLICITED && rootsHash == link.sentRootsHash) {
-        beacons = List.of();
-      } else {
-        beacons = link.beaconFilter.selectBeacons(beacons, link, election);
-      }
-      link.sentRootsHash = rootsHash;
+      // These come first, so that the peer records the later beacon of a scope as this member's.
+      beacons.addAll(link.finalBeacons.values());
+      link.finalBeacons.clear();
+      beacons.addAll(
+          link.beaconFilter.selectBeacons(
+              election.createBeacons(link, isDiscoveryComplete),
+              link,
+              kind,
+              !isIdle(link) || kind != Heartbeat.Kind.UNSOLICITED));
     }
     session.sendFrame(
         new Heartbeat(
@@ -238,21 +238,9 @@ final class HeartbeatExchange {
             link == null ? SHORTEST_MILLIS : link.ownRequestMillis,
             self.getCongestion().isCongested(),
             beacons));
-  }
-
-  /** Hashes all that {@code beacons} say, except for the counters. */
-  private long hashRoots(List<Beacon> beacons) {
-    long hash = 0;
-    for (Beacon beacon : beacons) {
-      hash =
-          Identifiers.mixBits(
-              hash
-                  + election.getRoot(beacon.scope()).value()
-                  + 2L * beacon.distance()
-                  + ((long) beacon.silentContacts().hashCode() << Byte.SIZE)
-                  + (beacon.isDiscoveryComplete() ? 1 : 0));
+    if (link != null && link.beaconFilter.isBatchDue()) {
+      sendHeartbeat(session, Heartbeat.Kind.PROBE);
     }
-    return hash;
   }
 
   /** Returns false if {@code heartbeat} has a forged beacon. */
@@ -273,6 +261,11 @@ final class HeartbeatExchange {
     }
     if (heartbeat.kind() == Heartbeat.Kind.PROBE) {
       sendHeartbeat(session, Heartbeat.Kind.REPLY);
+    } else if (heartbeat.kind() == Heartbeat.Kind.REPLY && link != null) {
+      link.beaconFilter.recordReply();
+      if (link.beaconFilter.isBatchDue()) {
+        sendHeartbeat(session, Heartbeat.Kind.PROBE);
+      }
     }
     return true;
   }

@@ -99,7 +99,7 @@ final class LinkLifecycle implements SessionTable.Listener, RevocationExchange.L
     PeerDescriptor peer = link.getDescriptor();
     if (previous != null
         && (previous.natType() != peer.natType() || !previous.channels().equals(peer.channels()))) {
-      link.peerRoots.keySet().removeIf(scope -> !link.isInScope(scope));
+      link.retainScopes(peer);
       activeView.recordChange(link);
       heartbeats.sendHeartbeat(session, Heartbeat.Kind.UNSOLICITED);
       application.onLinkUp(getStatus(link));

@@ -6,6 +6,7 @@ import io.balticrelay.protocol.identity.Identifiers;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.link.FailureDetector;
 import io.balticrelay.protocol.link.LocalMember;
+import io.balticrelay.protocol.membership.Beacon.Proximity;
 import io.balticrelay.protocol.overlay.CongestionLevel;
 import io.balticrelay.protocol.overlay.NatType;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
@@ -34,6 +35,9 @@ import org.jspecify.annotations.Nullable;
  * its counter (see {@link HashChain}); a root whose counter stands still is dead or in another
  * component.
  *
+ * <p>In a small channel every member has a {@link Proximity} that shows it the root's loss. They
+ * are then <i>covered</i> and get no counter, so the channel adds nothing to heartbeats.
+ *
  * <p>A faulty member can replay a dead root's beacons. Members therefore store the last beacon of
  * each expired directory, and answer a much earlier one with it, which ends the replay's progress.
  */
@@ -47,8 +51,17 @@ final class RootElection {
    */
   private static final int CONFIRMED_MARGIN_MILLIS = 500;
 
+  /** The age that a covered member's counter is taken to have when it loses the root's link. */
+  private static final int COVERED_AGE_MILLIS = 1500;
+
   /** A joiner listens first, so that it signs nothing where a better root exists. */
   private static final int CANDIDACY_DELAY_MILLIS = 1000;
+
+  /** After this long without any new certificate, a member awaits none from its neighbors. */
+  private static final int CERTIFICATE_TIMEOUT_MILLIS = 10_000;
+
+  /** A new neighbor has this long to link to the root, before it makes this member uncovered. */
+  private static final int NEW_LINK_MILLIS = 1000;
 
   /** How long an overloaded member is no root. All routes would depend on its one tree link. */
   private static final int DEMOTION_MILLIS = 600_000;
@@ -98,6 +111,15 @@ final class RootElection {
     @Nullable HashChain ownChain;
 
     @Nullable ActiveLink nextHop;
+    Proximity proximity = Proximity.DISTANT;
+    boolean isCovered;
+
+    // What the neighbors reported until the last tick.
+    int adjacentPeerCount;
+    boolean hasDistantPeer;
+    boolean hasUncoveredNearPeer;
+    boolean hasUncoveredPeer;
+
     long advanceMillis;
     long changeMillis;
 
@@ -118,6 +140,7 @@ final class RootElection {
   private final StoredValue storedExpiredRoots;
   private List<InetSocketAddress> ownSilentContacts = List.of();
   private long joinMillis;
+  private long certificateMillis;
   private long demotedUntilMillis;
   private long serial;
 
@@ -165,7 +188,7 @@ final class RootElection {
   void onChannelsChanged() {
     PeerDescriptor own = self.getDescriptor();
     elections.keySet().removeIf(scope -> !Scopes.includesPeer(own, scope));
-    activeView.getLinks().forEach(link -> link.peerRoots.keySet().retainAll(elections.keySet()));
+    activeView.getLinks().forEach(link -> link.retainScopes(own));
     own.channels()
         .forEach(
             channel ->
@@ -194,6 +217,7 @@ final class RootElection {
       Root root = election.root;
       if (root == null) {
         if (nowMillis - election.changeMillis >= CANDIDACY_DELAY_MILLIS
+            && !isAwaitingCertificate(election)
             && activeView.hasAliveLink(election.scope)) {
           becomeRoot(election);
         }
@@ -201,6 +225,9 @@ final class RootElection {
         ActiveLink hop = election.nextHop;
         long delayMillis = hop == null ? 0 : hop.session.getFailureDetector().getDelayMillis();
         election.refreshMillis = Math.max(election.refreshMillis, refreshMillis + delayMillis);
+        if (election.isCovered) {
+          election.advanceMillis = Math.max(election.advanceMillis, nowMillis - COVERED_AGE_MILLIS);
+        }
         if (isOverdue(election, TIMEOUT_MARGIN_MILLIS)) {
           expireRoot(election, root);
           becomeRoot(election);
@@ -222,7 +249,7 @@ final class RootElection {
       if (root.counter() == HashChain.LENGTH
           || root.certificate().penalty() != getOwnPenalty(election.scope)) {
         becomeRoot(election);
-      } else {
+      } else if (election.hasUncoveredPeer || election.hasDistantPeer) {
         election.root =
             new Root(
                 root.certificate(),
@@ -235,6 +262,7 @@ final class RootElection {
 
   /** Takes the beacons of one heartbeat. Returns false if one is forged. */
   boolean onBeacons(ActiveLink link, List<Beacon> beacons) {
+    link.hasHeartbeat = true;
     for (Beacon beacon : beacons) {
       Election election = elections.get(beacon.scope());
       if (election != null && link.isInScope(beacon.scope()) && !onBeacon(election, link, beacon)) {
@@ -243,15 +271,29 @@ final class RootElection {
     }
     // Where neither end knows a root, listening longer would only delay the first tree.
     for (Election election : listSharedElections(link)) {
-      if (election.root == null) {
+      if (election.root == null && !isAwaitingCertificate(election)) {
         becomeRoot(election);
       }
     }
     return true;
   }
 
+  /** Certificates arrive in batches, and the first heartbeat of many scopes takes time too. */
+  private boolean isAwaitingCertificate(Election election) {
+    return elections.size() > Scopes.MANY_SCOPE_COUNT
+        && !Scopes.isDirectory(election.scope)
+        && getTimeMillis() - Math.max(election.changeMillis, certificateMillis)
+            < CERTIFICATE_TIMEOUT_MILLIS
+        && activeView.getLinks().stream()
+            .anyMatch(
+                link ->
+                    link.hasHeartbeat
+                        ? link.peerRoots.containsKey(election.scope)
+                        : link.isInScope(election.scope));
+  }
+
   private boolean onBeacon(Election election, ActiveLink link, Beacon beacon) {
-    recordPeerRoot(election, link, beacon);
+    RootCertificate certificate = recordPeerRoot(election, link, beacon);
     Root current = election.root;
     if (current != null && beacon.anchor() == current.anchor()) {
       if (beacon.counter() > current.counter()) {
@@ -266,7 +308,6 @@ final class RootElection {
       }
       return true;
     }
-    RootCertificate certificate = beacon.certificate();
     if (certificate == null || isRevoked.test(certificate.getMember())) {
       return true;
     }
@@ -298,6 +339,9 @@ final class RootElection {
     }
     election.ownChain = null;
     election.nextHop = link;
+    election.isCovered = false;
+    certificateMillis = getTimeMillis();
+    election.proximity = isRootLink(link, certificate) ? Proximity.ADJACENT : Proximity.DISTANT;
     setRoot(election, candidate);
     return true;
   }
@@ -324,25 +368,24 @@ final class RootElection {
         >= Math.min(2, links.size());
   }
 
-  private static void recordPeerRoot(Election election, ActiveLink link, Beacon beacon) {
+  /** Returns the certificate of {@code beacon}, which may have been sent earlier, or null. */
+  private static @Nullable RootCertificate recordPeerRoot(
+      Election election, ActiveLink link, Beacon beacon) {
     ActiveLink.PeerRoot previous = link.peerRoots.get(election.scope);
-    MemberId root = null;
+    RootCertificate certificate = beacon.certificate();
     if (election.root != null && beacon.anchor() == election.root.anchor()) {
-      root = election.root.certificate().getMember();
-    } else if (beacon.certificate() != null) {
-      root = beacon.certificate().getMember();
-    } else if (previous != null && previous.anchor() == beacon.anchor()) {
-      root = previous.root();
+      certificate = election.root.certificate();
+    } else if (certificate == null
+        && previous != null
+        && previous.beacon().anchor() == beacon.anchor()) {
+      certificate = previous.certificate();
     }
-    int distance = link.getPeer().equals(root) ? 0 : Math.max(1, beacon.distance());
-    link.peerRoots.put(
-        election.scope,
-        new ActiveLink.PeerRoot(
-            root,
-            beacon.anchor(),
-            distance,
-            beacon.isDiscoveryComplete(),
-            Scopes.isDirectory(election.scope) ? beacon.silentContacts() : List.of()));
+    link.peerRoots.put(election.scope, new ActiveLink.PeerRoot(beacon.toRoute(), certificate));
+    return certificate;
+  }
+
+  private static boolean isRootLink(ActiveLink link, RootCertificate root) {
+    return link.getPeer().equals(root.getMember());
   }
 
   /**
@@ -391,11 +434,6 @@ final class RootElection {
     return 2 * unsuitability + (isJoiner ? 1 : 0);
   }
 
-  /** Returns true for a phone, and for a laptop that has lately been overloaded. */
-  boolean mayHaveSlowUplink() {
-    return !self.getDescriptor().isLaptop() || getTimeMillis() < demotedUntilMillis;
-  }
-
   /**
    * Returns whether routes should avoid this member. With many channels that outlasts an overload,
    * since advertising the recovery in each channel would congest the uplink again.
@@ -436,6 +474,8 @@ final class RootElection {
     long anchor = chain.getToken(0);
     election.ownChain = chain;
     election.nextHop = null;
+    election.proximity = Proximity.ADJACENT;
+    election.isCovered = !Scopes.isDirectory(election.scope);
     setRoot(
         election,
         new Root(
@@ -459,25 +499,79 @@ final class RootElection {
   }
 
   private void selectNextHops() {
-    elections.values().forEach(election -> election.nextHop = null);
-    for (ActiveLink link : activeView.selectLinks(candidate -> !candidate.isSuspected())) {
-      for (ChannelId scope : link.peerRoots.keySet()) {
-        Election election = elections.get(scope);
-        if (election != null
-            && election.ownChain == null
-            && getPeerDistance(scope, link) < getPeerDistance(scope, election.nextHop)) {
-          election.nextHop = link;
-        }
-      }
+    for (Election election : elections.values()) {
+      election.nextHop = null;
+      election.adjacentPeerCount = 0;
+      election.hasDistantPeer = Scopes.isDirectory(election.scope);
+      election.hasUncoveredNearPeer = false;
+      election.hasUncoveredPeer = false;
+    }
+    // The beacons that a new route in each of many scopes causes would prolong the congestion.
+    boolean keepsSuspected = elections.size() > Scopes.MANY_SCOPE_COUNT && isLastResort();
+    for (ActiveLink link : activeView.selectLinks(each -> keepsSuspected || !each.isSuspected())) {
+      boolean isNew = self.getTimeMillis() - link.openMillis < NEW_LINK_MILLIS;
+      link.peerRoots.forEach(
+          (scope, peerRoot) -> {
+            Election election = Objects.requireNonNull(elections.get(scope));
+            int distance = getPeerDistance(scope, link);
+            if (election.ownChain == null && distance < getPeerDistance(scope, election.nextHop)) {
+              election.nextHop = link;
+            }
+            Proximity proximity =
+                distance < Integer.MAX_VALUE ? peerRoot.beacon().proximity() : Proximity.DISTANT;
+            boolean isUncovered = !peerRoot.beacon().isCovered();
+            election.adjacentPeerCount += proximity == Proximity.ADJACENT ? 1 : 0;
+            election.hasDistantPeer |= !isNew && proximity == Proximity.DISTANT;
+            election.hasUncoveredNearPeer |= !isNew && isUncovered && proximity == Proximity.NEAR;
+            election.hasUncoveredPeer |= isUncovered;
+          });
+    }
+    elections.values().forEach(this::updateCoverage);
+  }
+
+  private void updateCoverage(Election election) {
+    ActiveLink hop = election.nextHop;
+    if (election.ownChain != null) {
+      return;
+    }
+    boolean wasCovered = election.isCovered;
+    boolean isAdjacent = getPeerDistance(election.scope, hop) == 0;
+    Proximity indirect = election.adjacentPeerCount > 1 ? Proximity.NEAR : Proximity.DISTANT;
+    election.proximity = isAdjacent ? Proximity.ADJACENT : indirect;
+    election.isCovered =
+        election.proximity != Proximity.DISTANT
+            && !election.hasDistantPeer
+            && !(isAdjacent && election.hasUncoveredNearPeer);
+    if (wasCovered && !election.isCovered && hop != null) {
+      // The root is dead, or counters are needed soon. The reply tells which.
+      hop.needsProbe = true;
+      hop.idleTickCount = 0;
     }
   }
 
   /** Returns {@link Integer#MAX_VALUE} unless the peer of {@code link} has this member's root. */
   private int getPeerDistance(ChannelId scope, @Nullable ActiveLink link) {
     ActiveLink.PeerRoot peerRoot = link == null ? null : link.peerRoots.get(scope);
-    return peerRoot != null && getRoot(scope).equals(peerRoot.root())
-        ? peerRoot.distance()
-        : Integer.MAX_VALUE;
+    Election election = elections.get(scope);
+    if (link == null || peerRoot == null || election == null || election.root == null) {
+      return Integer.MAX_VALUE;
+    }
+    RootCertificate root = election.root.certificate();
+    RootCertificate other = peerRoot.certificate();
+    if (peerRoot.beacon().anchor() != election.root.anchor()
+        && (other == null || !other.getMember().equals(root.getMember()))) {
+      return Integer.MAX_VALUE;
+    }
+    return isRootLink(link, root) ? 0 : Math.max(1, peerRoot.beacon().distance());
+  }
+
+  /** Returns whether the peer of {@code link} would report the loss of this member's root. */
+  boolean canSupplyCounters(ChannelId scope, ActiveLink link) {
+    int distance = getPeerDistance(scope, link);
+    return distance == 0
+        || (distance < Integer.MAX_VALUE
+            && (Objects.requireNonNull(elections.get(scope)).isCovered
+                || !Objects.requireNonNull(link.peerRoots.get(scope)).beacon().isCovered()));
   }
 
   boolean hasSameRoot(ChannelId scope, ActiveLink link) {
@@ -523,14 +617,10 @@ final class RootElection {
   }
 
   List<Beacon> createBeacons(ActiveLink link, Predicate<ChannelId> isDiscoveryComplete) {
-    // These come first, so that the peer records the later beacon of a scope as this member's root.
-    List<Beacon> beacons = new ArrayList<>(link.finalBeacons.values());
-    link.finalBeacons.clear();
+    List<Beacon> beacons = new ArrayList<>();
     for (Election election : listSharedElections(link)) {
       Root root = election.root;
       if (root != null) {
-        ActiveLink.PeerRoot peerRoot = link.peerRoots.get(election.scope);
-        boolean peerHasCertificate = peerRoot != null && peerRoot.anchor() == root.anchor();
         beacons.add(
             new Beacon(
                 election.scope,
@@ -539,8 +629,10 @@ final class RootElection {
                 root.token(),
                 getOwnDistance(election),
                 isDiscoveryComplete.test(election.scope),
-                peerHasCertificate ? null : root.certificate(),
-                getSilentContacts(election.scope)));
+                root.certificate(),
+                getSilentContacts(election.scope),
+                Scopes.isDirectory(election.scope) ? Proximity.DISTANT : election.proximity,
+                election.isCovered));
       }
     }
     return beacons;
@@ -562,7 +654,7 @@ final class RootElection {
     }
     ActiveLink.PeerRoot peerRoot =
         election.nextHop == null ? null : election.nextHop.peerRoots.get(scope);
-    return peerRoot == null ? List.of() : peerRoot.silentContacts();
+    return peerRoot == null ? List.of() : peerRoot.beacon().silentContacts();
   }
 
   private int getOwnDistance(Election election) {
@@ -572,7 +664,9 @@ final class RootElection {
     PeerDescriptor own = self.getDescriptor();
     long hopDistance =
         (own.isLaptop() ? 1L : PHONE_DISTANCE)
-            + (own.isSymmetric() || isLastResort() ? UNRELIABLE_DISTANCE : 0);
+            + (own.isSymmetric() || (isLastResort() && !election.isCovered)
+                ? UNRELIABLE_DISTANCE
+                : 0);
     return (int)
         Math.min(
             Beacon.MAX_DISTANCE, getPeerDistance(election.scope, election.nextHop) + hopDistance);
@@ -587,7 +681,9 @@ final class RootElection {
   }
 
   boolean isRoot(ChannelId scope) {
-    return getRoot(scope).equals(self.getId());
+    Election election = elections.get(scope);
+    return getRoot(scope).equals(self.getId())
+        && (election == null || election.root != null || !isAwaitingCertificate(election));
   }
 
   /**
