@@ -33,6 +33,7 @@ final class VirtualThreads {
   private final List<Runnable> workerTasks = new ArrayList<>();
   private boolean mayCallerBlock;
   private boolean isInProtocolTask;
+  private boolean isRunningWorkerTasks;
   private boolean isClosing;
 
   VirtualThreads(VirtualProcess process, LongSupplier workerDelayMicros) {
@@ -72,9 +73,21 @@ final class VirtualThreads {
       process.schedule(0, this::runProtocolTasks);
     } else if (!isInProtocolTask) {
       runProtocolTasks();
-      while (isClosing && !workerTasks.isEmpty()) {
+      if (isClosing && !isRunningWorkerTasks) {
+        runWorkerTasks();
+      }
+    }
+  }
+
+  /** The tasks must not nest, because one can wait for a resource that another holds. */
+  private void runWorkerTasks() {
+    isRunningWorkerTasks = true;
+    try {
+      while (!workerTasks.isEmpty()) {
         workerTasks.remove(0).run();
       }
+    } finally {
+      isRunningWorkerTasks = false;
     }
   }
 
