@@ -10,6 +10,7 @@ import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.port.StoreException;
 import io.balticrelay.store.context.StoreContext;
 import io.balticrelay.store.file.UnreadableFileException;
+import io.balticrelay.store.index.ChannelIndex;
 import io.balticrelay.store.index.IndexDamagedException;
 import io.balticrelay.store.index.IndexView;
 import io.balticrelay.store.index.RecordReader;
@@ -23,6 +24,7 @@ import io.balticrelay.store.record.Branch;
 import io.balticrelay.store.record.Extent;
 import io.balticrelay.store.record.LogPrefix;
 import io.balticrelay.store.record.Placement;
+import io.balticrelay.store.record.RecentRecords;
 import io.balticrelay.store.record.RecordBody;
 import io.balticrelay.store.record.StoredMessage;
 import io.balticrelay.store.row.RowCursor;
@@ -54,6 +56,9 @@ public final class ChannelReader {
 
   /** The result of a search for a message that repeats a pruned post, and so has no offset. */
   public static final long REPEAT_OF_PRUNED = -2;
+
+  /** Larger reads save no more time, and leave the processor's cache. */
+  private static final int MAX_READ_AHEAD_BYTES = 64 << 10;
 
   private final StoreContext context;
   private final Supplier<DiskChannelLog> logSupplier;
@@ -116,6 +121,40 @@ public final class ChannelReader {
    */
   public boolean isGap(long offset) {
     return readLog((log, end, records) -> isGap(log, end, records, offset));
+  }
+
+  /**
+   * Returns false if the index proves that no gap lies after {@code afterOffset}. It reads no
+   * record, and at most {@code maxCount} offsets; later ones count as free of gaps.
+   */
+  public boolean mayHaveGapAfter(long afterOffset, int maxCount) {
+    return readLog(
+        (log, end, records) -> {
+          if (afterOffset < records.getView().getFloor().lastOffset() || mayHaveUnindexedGap()) {
+            return true;
+          }
+          long lastOffset = Math.min(end.lastOffset(), afterOffset + maxCount);
+          RowCursor rows = records.getView().scanOffsets(afterOffset + 1);
+          // Only a floor gives an offset to a gap.
+          for (long offset = afterOffset + 1;
+              offset <= lastOffset && log.getIndex().mayHaveFloors(); ) {
+            long[] row = rows.readRow();
+            Extent extent = row == null ? null : new Extent(row);
+            if (extent == null || (offset <= extent.getLastOffset() && extent.isGap(offset))) {
+              return true;
+            }
+            offset = Math.max(offset, extent.getLastOffset() + 1);
+          }
+          return false;
+        });
+  }
+
+  /**
+   * Returns whether lost messages, or floors that commit d823aec wrote, may interrupt the stream.
+   */
+  public boolean mayHaveUnindexedGap() {
+    ChannelIndex index = logSupplier.get().getOpenLog().getIndex();
+    return index.hasUnmarkedGap() || !index.getDamagedFeedLengths().isEmpty();
   }
 
   /** Returns whether the gap at {@code offset} precedes all that the log has had of its feeds. */
@@ -551,11 +590,23 @@ public final class ChannelReader {
       if (payloadBytes + extent.getBodyBytes() > maxPayloadBytes && !messages.isEmpty()) {
         break;
       }
-      RecordBody recent = log.findRecentBody(extent.getPosition());
+      long laterCount = afterOffset + count - extent.getLastOffset();
+      RecordBody recent =
+          laterCount < RecentRecords.MAX_TOTAL_MESSAGE_COUNT
+              ? log.findRecentBody(extent.getPosition())
+              : null;
       if (recent != null) {
         records.cacheBody(extent.getPosition(), recent);
       } else {
-        records.loadBody(extent, buffer);
+        // The later records are assumed to be like this one, with a header of half a body at most.
+        long laterBytes =
+            laterCount * extent.getBodyBytes() / Math.max(1, extent.getCount()) * 3 / 2;
+        records.loadBody(
+            extent,
+            buffer,
+            extent.getBodyBytes() < MAX_READ_AHEAD_BYTES / 4
+                ? (int) Math.min(laterBytes, MAX_READ_AHEAD_BYTES)
+                : 0);
       }
       for (; offset <= extent.getLastOffset() && messages.size() < count; offset++) {
         long sequence = extent.getSequence(offset);

@@ -112,6 +112,8 @@ class FloorTest extends SmallStoreFixture {
         List.of(TestMessage.create(CAROL, feed.get(2), feed.get(3).post().withHeader(header))));
 
     assertThat(store.getReader().isGap(lastOffset + 1)).isEqualTo(!wasHeld);
+    assertThat(store.getReader().mayHaveGapAfter(lastOffset, 100)).isEqualTo(!wasHeld);
+    assertThat(store.getReader().mayHaveGapAfter(lastOffset + 1, 100)).isFalse();
   }
 
   @Test

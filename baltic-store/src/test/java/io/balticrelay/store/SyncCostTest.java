@@ -17,8 +17,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Counts the syncs of a round without the write-ahead log, since each can take 100 ms on a memory
- * card.
+ * Counts the reads of a stream, and the syncs of a round without the write-ahead log, since each
+ * can take 100 ms on a memory card.
  */
 class SyncCostTest {
   private static final int CHANNEL_COUNT = 20;
@@ -84,6 +84,21 @@ class SyncCostTest {
     assertThat(syncedPaths)
         .containsExactly(
             store.getLogDirectory().resolve("state"), store.getLogDirectory(), store.directory);
+  }
+
+  @Test
+  void streamReadsConsecutiveRecordsTogether() throws IOException {
+    List<TestMessage> messages = TestMessage.createChain(TestMessage.BOB, null, 1, 100, 1000);
+    store.appendSingly(messages);
+    store.restartStore();
+    store.getLog();
+    List<Path> readPaths = new ArrayList<>();
+    store.disk.isUnreadable = path -> !readPaths.add(path);
+
+    assertThat(store.readMessages()).hasSameSizeAs(messages);
+
+    assertThat(readPaths).hasSizeLessThan(5);
+    store.assertDelivered(messages);
   }
 
   @Test

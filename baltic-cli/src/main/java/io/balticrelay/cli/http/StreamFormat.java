@@ -19,6 +19,9 @@ enum StreamFormat {
 
   private static final int MAX_METADATA_BYTES = 320;
 
+  /** A smaller batch is encoded sooner than other threads wake up. */
+  private static final int MIN_PARALLEL_COUNT = 32;
+
   private final String contentType;
   private final String keepAlive;
 
@@ -50,13 +53,23 @@ enum StreamFormat {
    * (journal/measurements/loopback-benchmarks.md).
    */
   ByteBuf encodeMessages(ByteBufAllocator allocator, List<Message> messages) {
-    List<ByteBuffer> parts = messages.parallelStream().map(this::encodeMessage).toList();
-    ByteBuf buffer = allocator.buffer(parts.stream().mapToInt(ByteBuffer::remaining).sum());
-    parts.forEach(buffer::writeBytes);
+    List<Parts> encoded =
+        (messages.size() < MIN_PARALLEL_COUNT ? messages.stream() : messages.parallelStream())
+            .map(this::encodeParts)
+            .toList();
+    ByteBuf buffer = allocator.buffer(encoded.stream().mapToInt(Parts::getByteCount).sum());
+    encoded.forEach(parts -> parts.writeTo(buffer));
     return buffer;
   }
 
   ByteBuffer encodeMessage(Message message) {
+    Parts parts = encodeParts(message);
+    ByteBuf buffer = Unpooled.buffer(parts.getByteCount());
+    parts.writeTo(buffer);
+    return buffer.nioBuffer();
+  }
+
+  private Parts encodeParts(Message message) {
     StringBuilder head = new StringBuilder(MAX_METADATA_BYTES);
     String cursor = message.cursor().toString();
     if (this == EVENTS) {
@@ -86,21 +99,31 @@ enum StreamFormat {
     }
     if (this == RAW) {
       head.append(",\"size\":").append(message.payload().remaining()).append("}\n");
-      return joinParts(head, message.payload(), "\n");
+      return new Parts(head, message.payload(), "\n");
     }
-    return joinParts(
+    return new Parts(
         head.append(",\"payload\":\""),
         Base64.getEncoder().encode(message.payload()),
         this == EVENTS ? "\"}\n\n" : "\"}\n");
   }
 
-  private static ByteBuffer joinParts(StringBuilder head, ByteBuffer payload, String tail) {
-    byte[] headBytes = head.toString().getBytes(StandardCharsets.UTF_8);
-    return ByteBuffer.allocate(headBytes.length + payload.remaining() + tail.length())
-        .put(headBytes)
-        .put(payload)
-        .put(encodeAscii(tail))
-        .flip();
+  /** One message's encoding, whose payload is copied only into the response. */
+  @SuppressWarnings("ArrayRecordComponent") // Parts are never compared.
+  private record Parts(byte[] head, ByteBuffer payload, String tail) {
+    Parts(StringBuilder head, ByteBuffer payload, String tail) {
+      this(head.toString().getBytes(StandardCharsets.UTF_8), payload, tail);
+    }
+
+    int getByteCount() {
+      return head.length + payload.remaining() + tail.length();
+    }
+
+    void writeTo(ByteBuf buffer) {
+      buffer
+          .writeBytes(head)
+          .writeBytes(payload.duplicate())
+          .writeCharSequence(tail, StandardCharsets.US_ASCII);
+    }
   }
 
   private static byte[] encodeAscii(String text) {

@@ -5,6 +5,7 @@ import io.balticrelay.store.file.Disk;
 import io.balticrelay.store.file.FileCache;
 import io.balticrelay.store.file.Syncable;
 import io.balticrelay.store.file.WriteAheadLog;
+import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
@@ -15,6 +16,8 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
 
 /** A file that one thread appends to while another syncs it. Its first write creates it. */
@@ -39,6 +42,9 @@ public final class AppendFile implements Closeable {
   private volatile long entryVersion;
 
   private volatile boolean isClosed;
+
+  /** The unsynced appends that the write-ahead log may take, so that it need not read them. */
+  private final Queue<Append> appendCopies = new ConcurrentLinkedQueue<>();
 
   // The name and the id by which the write-ahead log refers to the file, from its first entry.
   private @Nullable String walName;
@@ -100,7 +106,19 @@ public final class AppendFile implements Closeable {
       }
       hasStaleTail = true;
       int byteCount = bytes.remaining();
+      byte[] copy =
+          !isDerived
+                  && context.wal().isActive()
+                  && size + byteCount - syncedSize <= WriteAheadLog.MAX_ENTRY_BYTES
+              ? new byte[byteCount]
+              : null;
+      if (copy != null) {
+        bytes.duplicate().get(copy);
+      }
       Disk.writeFully(file.channel, bytes, size);
+      if (copy != null) {
+        appendCopies.add(new Append(size, copy));
+      }
       size += byteCount;
       hasStaleTail = false;
     } catch (NoSuchFileException e) {
@@ -115,17 +133,18 @@ public final class AppendFile implements Closeable {
     if (targetSize <= position) {
       return true;
     }
+    byte[] bytes = takeCopies(position, targetSize);
     // A replay creates no file, so the first sync is the file's own.
-    if (position < Long.BYTES || targetSize - position > WriteAheadLog.MAX_ENTRY_BYTES) {
+    if (bytes == null || position < Long.BYTES) {
       return false;
     }
     try {
       requireUsableFile();
       if (walName == null) {
-        walFileId = ByteBuffer.wrap(readBytes(0, Long.BYTES)).getLong();
+        walFileId = readFileId();
         walName = context.wal().getName(path);
       }
-      byte[] bytes = readBytes(position, (int) (targetSize - position));
+
       requireSameFile(targetSize);
       batch.addEntry(walName, walFileId, position, bytes, () -> raiseSyncedSize(targetSize));
       return true;
@@ -134,14 +153,29 @@ public final class AppendFile implements Closeable {
     }
   }
 
-  private byte[] readBytes(long position, int byteCount) throws IOException {
-    byte[] bytes = new byte[byteCount];
-    ByteBuffer buffer = ByteBuffer.wrap(bytes);
-    context.files().fillBuffer(path, position, buffer);
-    if (buffer.remaining() < byteCount) {
-      throw new EOFException(path + " ends before byte " + (position + byteCount));
+  /**
+   * Removes the copies before {@code end}, and returns their bytes from {@code start} if none is
+   * missing.
+   */
+  private byte @Nullable [] takeCopies(long start, long end) {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    for (Append next;
+        (next = appendCopies.peek()) != null
+            && next.position < end
+            && appendCopies.remove(next); ) {
+      if (next.position == start + bytes.size()) {
+        bytes.write(next.bytes, 0, next.bytes.length);
+      }
     }
-    return bytes;
+    return bytes.size() == end - start ? bytes.toByteArray() : null;
+  }
+
+  private long readFileId() throws IOException {
+    ByteBuffer start = context.files().readBytes(path, 0, Long.BYTES);
+    if (start.remaining() < Long.BYTES) {
+      throw new EOFException("another program has truncated " + path);
+    }
+    return start.getLong();
   }
 
   private synchronized void raiseSyncedSize(long size) {
@@ -161,6 +195,7 @@ public final class AppendFile implements Closeable {
     if (targetSize <= syncedSize && syncFailure == null) {
       return;
     }
+    appendCopies.removeIf(append -> append.position < targetSize);
     requireUsableFile();
     try (FileCache.OpenFile file = openFile()) {
       file.channel.force(false);
@@ -207,4 +242,8 @@ public final class AppendFile implements Closeable {
     }
     return context.files().openForWriting(path);
   }
+
+  /** Compared by identity, as its array is. */
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Append(long position, byte[] bytes) {}
 }

@@ -21,6 +21,7 @@ final class WalFile {
   static final int PAGE_BYTES = 4096;
 
   private final Disk disk;
+  private final StoreLock lock;
   private final FileCache files;
   private final Path path;
   private long generation;
@@ -34,7 +35,8 @@ final class WalFile {
 
   private record Block(long generation, WalEntry entry) {}
 
-  WalFile(Disk disk, FileCache files, Path path) {
+  WalFile(Disk disk, StoreLock lock, FileCache files, Path path) {
+    this.lock = lock;
     this.disk = disk;
     this.files = files;
     this.path = path;
@@ -82,6 +84,7 @@ final class WalFile {
     ByteBuffer pages = encodePages(entries);
     boolean isNew = !isCreated;
     if (isNew) {
+      lock.requireIntactStore();
       Files.createFile(path);
       fileKey = Disk.readFileKey(path);
       isCreated = true;

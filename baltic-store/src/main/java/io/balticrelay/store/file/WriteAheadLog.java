@@ -63,7 +63,7 @@ public final class WriteAheadLog {
   private final WalReplay replay;
   private final Consumer<StoreException> failureListener;
   private Consumer<Supplier<Runnable>> backgroundExecutor = task -> {};
-  private State state = State.UNUSED;
+  private volatile State state = State.UNUSED;
   private @Nullable Batch runningBatch;
   private boolean isFlushRunning;
   private long load;
@@ -88,7 +88,7 @@ public final class WriteAheadLog {
     this.limits = limits;
     this.failureListener = failureListener;
     Path path = lock.getDirectory().resolve(FILE_NAME);
-    file = new WalFile(disk, files, path);
+    file = new WalFile(disk, lock, files, path);
     replay = new WalReplay(disk, lock, reserve);
     if (!Files.notExists(path)) {
       state = State.ENDING;
@@ -123,6 +123,11 @@ public final class WriteAheadLog {
   private List<String> listFiles(Path prefix) {
     String namePrefix = getName(prefix);
     return replay.listFiles(name -> name.startsWith(namePrefix));
+  }
+
+  /** Returns whether the next round may want a copy of an append. Thread-safe. */
+  public boolean isActive() {
+    return state == State.ACTIVE;
   }
 
   /** Returns the name by which entries refer to the file at {@code path}. Thread-safe. */
@@ -284,7 +289,6 @@ public final class WriteAheadLog {
       replay.addEntries(entries);
       try {
         if (!entries.isEmpty()) {
-          lock.requireIntactStore();
           file.appendBatch(entries);
           lock.recordSync();
           durableCallbacks.forEach(Runnable::run);

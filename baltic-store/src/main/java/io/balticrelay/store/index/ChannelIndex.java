@@ -145,6 +145,11 @@ public final class ChannelIndex {
         && sequencesAfterUnmarkedGaps.getOrDefault(author, Set.of()).contains(sequence);
   }
 
+  /** Thread-safe. */
+  public boolean hasUnmarkedGap() {
+    return !sequencesAfterUnmarkedGaps.isEmpty();
+  }
+
   public LogPrefix getEnd() {
     return end;
   }

@@ -36,6 +36,10 @@ public final class RecordReader {
   private final @Nullable RecordBody[] cachedBodies = new RecordBody[2];
   private final @Nullable IOException[] cachedFailures = new IOException[2];
 
+  // The part of the log that the buffer of loadBody has.
+  private long windowPosition;
+  private long windowEndPosition;
+
   RecordReader(
       FileCache files, SegmentDirectory directory, IndexView view, DamageHandler damageHandler) {
     this.files = files;
@@ -91,10 +95,45 @@ public final class RecordReader {
     cachedFailures[0] = null;
   }
 
-  /** Reads the body of {@code extent}. Its messages are valid until {@code buffer} is reused. */
-  public void loadBody(Extent extent, ByteBuffer buffer) throws IOException {
-    ((Buffer) buffer).clear().limit(Math.min(extent.getBodyBytes(), buffer.capacity()));
-    fillCache(0, extent.getPosition(), buffer);
+  /**
+   * Reads the body of {@code extent}, together with up to {@code readAheadBytes} for later calls,
+   * which must pass the same {@code buffer}. Its messages are valid until the next call.
+   */
+  public void loadBody(Extent extent, ByteBuffer buffer, int readAheadBytes) throws IOException {
+    long position = extent.getPosition();
+    int bodyBytes = Math.min(extent.getBodyBytes(), buffer.capacity());
+    if (!isInWindow(position, bodyBytes) && readAheadBytes > 0) {
+      fillWindow(position, bodyBytes + readAheadBytes, buffer);
+    }
+    if (isInWindow(position, bodyBytes)) {
+      int start = (int) (position - windowPosition);
+      ((Buffer) buffer).limit(start + bodyBytes).position(start);
+      cacheBody(position, Blocks.decodeBlock(buffer, RecordBody::readFrom));
+    } else {
+      windowEndPosition = 0;
+      ((Buffer) buffer).clear().limit(bodyBytes);
+      fillCache(0, position, buffer);
+    }
+  }
+
+  private boolean isInWindow(long position, int byteCount) {
+    return position >= windowPosition && position + byteCount <= windowEndPosition;
+  }
+
+  private void fillWindow(long position, int byteCount, ByteBuffer buffer) throws IOException {
+    windowPosition = position;
+    windowEndPosition = 0;
+    // A segment's file may have stale bytes after its end.
+    long maxBytes = Math.min(buffer.capacity(), directory.findEndPosition(position) - position);
+    ((Buffer) buffer).clear().limit((int) Math.min(byteCount, maxBytes));
+    try {
+      directory.fillBuffer(files, position, buffer);
+      windowEndPosition = position + buffer.limit();
+    } catch (ClosedByInterruptException e) {
+      throw e;
+    } catch (IOException expected) {
+      // The bad sector may lie beyond the record, which is therefore read alone.
+    }
   }
 
   private @Nullable RecordBody readBody(int cacheIndex, long position, int bodyBytes)

@@ -18,6 +18,8 @@ public final class RecentRecords {
   /** Longer ranges are of a catch-up, and would only survive collections here. */
   private static final int MAX_MESSAGE_COUNT = 4;
 
+  public static final int MAX_TOTAL_MESSAGE_COUNT = CAPACITY * MAX_MESSAGE_COUNT;
+
   private final AtomicReferenceArray<Entry> entries = new AtomicReferenceArray<>(CAPACITY);
   private int nextIndex;
 

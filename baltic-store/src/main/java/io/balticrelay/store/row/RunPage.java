@@ -1,6 +1,5 @@
 package io.balticrelay.store.row;
 
-import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import io.balticrelay.protocol.wire.MalformedDataException;
 import io.balticrelay.protocol.wire.WireReader;
@@ -27,28 +26,46 @@ public record RunPage(int height, List<long[]> rows) {
   public static RunPage readFrom(WireReader reader) {
     int height = reader.readByte();
     ByteBuffer content = reader.readBuffer(Blocks.MAX_CONTENT_BYTES);
-    CodedInputStream input = CodedInputStream.newInstance(content);
+    int[] index = {0};
+    byte[] bytes = new byte[content.remaining()];
+    content.get(bytes);
     List<long[]> rows = new ArrayList<>();
     long[] previous = {};
-    try {
-      while (!input.isAtEnd()) {
-        long length =
-            WireReader.requireRange(
-                "row length",
-                input.readUInt32(),
-                height == 0 ? 1 : KEY_LENGTH + 2,
-                content.remaining());
-        long[] row = Arrays.copyOf(previous, (int) length);
-        for (int index = 0; index < row.length; index++) {
-          row[index] += input.readSInt64();
-        }
-        rows.add(row);
-        previous = row;
+    while (index[0] < bytes.length) {
+      long length =
+          WireReader.requireRange(
+              "row length",
+              readVarint(bytes, index),
+              height == 0 ? 1 : KEY_LENGTH + 2,
+              bytes.length);
+      long[] row = Arrays.copyOf(previous, (int) length);
+      for (int column = 0; column < row.length; column++) {
+        long zigzag = readVarint(bytes, index);
+        row[column] += (zigzag >>> 1) ^ -(zigzag & 1);
       }
-    } catch (IOException e) {
-      throw new MalformedDataException("invalid index page: " + e.getMessage());
+      rows.add(row);
+      previous = row;
     }
     return new RunPage(height, rows);
+  }
+
+  /**
+   * Advances {@code index[0]}. Protobuf's decoder needs three calls for each word, which a node's
+   * JVM does not inline.
+   */
+  private static long readVarint(byte[] bytes, int[] index) {
+    long value = 0;
+    for (int position = index[0], shift = 0;
+        position < bytes.length && shift < Long.SIZE;
+        shift += 7) {
+      byte next = bytes[position++];
+      value |= (long) (next & 0x7F) << shift;
+      if (next >= 0) {
+        index[0] = position;
+        return value;
+      }
+    }
+    throw new MalformedDataException("invalid varint at byte " + index[0] + " of an index page");
   }
 
   public byte[] encodeBlock() throws IOException {

@@ -2,6 +2,7 @@ package io.balticrelay.node.internal.stream;
 
 import io.balticrelay.node.Cursor;
 import io.balticrelay.node.Message;
+import io.balticrelay.node.internal.roster.PrivateChannelNames;
 import io.balticrelay.store.ChannelReader;
 import io.balticrelay.store.PrunedOffsetException;
 import io.balticrelay.store.record.Arrival;
@@ -61,6 +62,13 @@ final class ChannelSource implements MessageSource {
       throw MessageSource.createMismatchException(
           "the stream up to offset " + cursor.offset() + " is not the one that was read");
     }
+  }
+
+  /** Only decryption can tell whether a private channel's messages are readable. */
+  @Override
+  public boolean mayEndAtGap(Cursor cursor) {
+    return PrivateChannelNames.isPrivate(name)
+        || readerSupplier.get().mayHaveGapAfter(cursor.offset(), MAX_GAP_SEARCH_COUNT);
   }
 
   /** Offset 0 stands for the oldest message that retention has kept. */

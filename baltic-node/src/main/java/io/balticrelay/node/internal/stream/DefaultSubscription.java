@@ -94,6 +94,19 @@ final class DefaultSubscription extends Subscription {
   }
 
   @Override
+  public CompletableFuture<Boolean> mayEndAtGap(Cursor after) {
+    ApplicationFuture<Boolean> future =
+        new ApplicationFuture<>(futures, null, /* wrapsFailure= */ false);
+    futures.addFuture(future);
+    diskExecutor.submitTask(
+        () -> {
+          future.decideOutcome(source.mayEndAtGap(after), null);
+          return future::runCompletion;
+        });
+    return future;
+  }
+
+  @Override
   public void setMaxBatchBytes(int maxBatchBytes) {
     if (maxBatchBytes < 0 || maxBatchBytes > MAX_BATCH_BYTES) {
       throw new IllegalArgumentException(

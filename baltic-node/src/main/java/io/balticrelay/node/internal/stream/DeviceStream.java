@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -39,6 +40,8 @@ import org.jspecify.annotations.Nullable;
 public final class DeviceStream {
   /** Stands for a channel's unreadable floor, and exceeds every real one. */
   private static final long UNKNOWN_FLOOR_OFFSET = 1L << 40;
+
+  private static final int GAP_SEARCH_STEP_COUNT = 4096;
 
   private final Path directory;
   private final StoreStreams streams;
@@ -74,27 +77,76 @@ public final class DeviceStream {
   /** Returns the source of one subscription. */
   MessageSource createSource(StreamStart streamStart) {
     ReaderState state = new ReaderState();
-    return (cursor, maxCount, maxPayloadBytes, includesBackfill) -> {
-      state.includesBackfill = includesBackfill;
-      try {
-        Selection selection = useLog((log, names) -> selectRecords(log, names, cursor, maxCount));
-        state.isAtStart = (state.isAtStart || cursor.isStart()) && streamStart.beginRead();
-        if (state.isAtStart) {
-          state.startPrunedCount = countPrunedMessages(selection);
-          state.historyEnds = streams.getLastOffsets(selection.names().keySet());
-        }
-        Batch batch = readMessages(cursor, state, selection, maxPayloadBytes);
-        state.isAtStart &= batch.messages().isEmpty();
-        return batch;
-      } catch (PrunedOffsetException e) {
-        return new Batch(List.of(), cursor, Remainder.AVAILABLE); // A floor has just moved.
-      } catch (BalticException e) {
-        if (e.getReason() != Reason.DAMAGED) {
-          throw e;
-        }
-        return new Batch(List.of(), cursor, Remainder.DAMAGED);
+    return new MessageSource() {
+      @Override
+      public Batch readBatch(
+          Cursor cursor, int maxCount, int maxPayloadBytes, boolean includesBackfill) {
+        state.includesBackfill = includesBackfill;
+        return DeviceStream.this.readBatch(streamStart, state, cursor, maxCount, maxPayloadBytes);
+      }
+
+      @Override
+      public boolean mayEndAtGap(Cursor cursor) {
+        return mayHaveGapAfter(cursor.offset());
       }
     };
+  }
+
+  private Batch readBatch(
+      StreamStart streamStart,
+      ReaderState state,
+      Cursor cursor,
+      int maxCount,
+      int maxPayloadBytes) {
+    try {
+      Selection selection = useLog((log, names) -> selectRecords(log, names, cursor, maxCount));
+      state.isAtStart = (state.isAtStart || cursor.isStart()) && streamStart.beginRead();
+      if (state.isAtStart) {
+        state.startPrunedCount = countPrunedMessages(selection);
+        state.historyEnds = streams.getLastOffsets(selection.names().keySet());
+      }
+      Batch batch = readMessages(cursor, state, selection, maxPayloadBytes);
+      state.isAtStart &= batch.messages().isEmpty();
+      return batch;
+    } catch (PrunedOffsetException e) {
+      return new Batch(List.of(), cursor, Remainder.AVAILABLE); // A floor has just moved.
+    } catch (BalticException e) {
+      if (e.getReason() != Reason.DAMAGED) {
+        throw e;
+      }
+      return new Batch(List.of(), cursor, Remainder.DAMAGED);
+    }
+  }
+
+  /** Extends the order as the reads would, but examines only its records. */
+  private boolean mayHaveGapAfter(long offset) {
+    for (long count = offset; count < offset + MessageSource.MAX_GAP_SEARCH_COUNT; ) {
+      long after = count;
+      Selection selection =
+          useLog(
+              (log, names) -> selectRecordsAfter(log, names, after, GAP_SEARCH_STEP_COUNT, false));
+      Map<ChannelId, Long> floorOffsets = new HashMap<>();
+      for (ChannelId channel : selection.names().keySet()) {
+        if (streams.getReader(channel).mayHaveUnindexedGap()) {
+          return true;
+        }
+        floorOffsets.put(channel, streams.getFloorOffset(channel));
+      }
+      for (IndexRecord record : selection.records()) {
+        Long floorOffset = floorOffsets.get(record.channel());
+        if (floorOffset != null
+            && (record.isGap()
+                || (record.flags() & IndexRecord.REPORTED_FLAG) != 0
+                || record.offset() <= floorOffset)) {
+          return true;
+        }
+      }
+      if (selection.after() != after || selection.remainder() != Remainder.AVAILABLE) {
+        return selection.after() != after;
+      }
+      count += selection.records().size();
+    }
+    return false;
   }
 
   void invalidateChannel(ChannelId channel) {
@@ -165,8 +217,20 @@ public final class DeviceStream {
     }
     boolean hasSkipped =
         (cursor.offset() > 0 || cursor.prefixHash() != 0) && checkCursor(log, cursor);
+    return selectRecordsAfter(log, names, cursor.offset(), maxCount, hasSkipped);
+  }
+
+  private Selection selectRecordsAfter(
+      DeviceStreamLog log,
+      Map<ChannelId, String> names,
+      long offset,
+      int maxCount,
+      boolean hasSkipped)
+      throws IOException {
+    DeviceStreamIndex index = log.getIndex();
     Remainder remainder = Remainder.AVAILABLE;
-    long after = Math.max(cursor.offset(), index.getFloor());
+    // Without a cursor's check, the order may have been reset below the offset.
+    long after = Math.min(Math.max(offset, index.getFloor()), index.getRecordCount());
     if (after == index.getRecordCount()) {
       StreamMerger.Step step = log.extendOrder();
       if (step.isIdle()) {

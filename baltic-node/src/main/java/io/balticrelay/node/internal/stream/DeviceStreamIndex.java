@@ -31,12 +31,26 @@ public final class DeviceStreamIndex implements Closeable {
   static final int SEGMENT_RECORD_COUNT = 65_536;
   private static final int RECORD_BYTES = 40;
   private static final int MAX_RECENT_COUNT = 1024;
+
+  /**
+   * Frequent appends overwrite zeros that were written ahead of them. Their syncs then change no
+   * metadata, and write one page instead of five.
+   */
+  private static final int MAX_PADDING_RECORD_COUNT = 1024;
+
+  private static final int UNPADDED_APPEND_COUNT = 32;
+
   private static final String SEGMENT_SUFFIX = ".order";
 
   private final Path directory;
   private final DeviceStreamFiles orderFiles;
   private long firstSegmentIndex;
   private long recordCount;
+
+  /** The number of the last record, or of the last zeros after it, that a file has room for. */
+  private long paddedCount;
+
+  private long appendCount;
 
   /** The last records, from which readers at the end of the stream are served. */
   private final List<IndexRecord> recentRecords = new ArrayList<>();
@@ -67,7 +81,21 @@ public final class DeviceStreamIndex implements Closeable {
               + Files.size(getSegmentPath(indexes.last())) / RECORD_BYTES;
       // A failed or interrupted append can leave records that no sync has covered.
       DurableFiles.syncFile(getSegmentPath(indexes.last()));
+      recordCount -= countPaddingRecords(indexes.last());
     }
+  }
+
+  private int countPaddingRecords(long segmentIndex) throws IOException {
+    long fileCount = recordCount - segmentIndex * SEGMENT_RECORD_COUNT;
+    int count = (int) Math.min(fileCount, MAX_PADDING_RECORD_COUNT);
+    byte[] bytes =
+        orderFiles.readBytes(
+            getSegmentPath(segmentIndex), (fileCount - count) * RECORD_BYTES, count * RECORD_BYTES);
+    int end = bytes.length;
+    while (end > 0 && bytes[end - 1] == 0) {
+      end--;
+    }
+    return (bytes.length - end) / RECORD_BYTES;
   }
 
   /** Returns the number of the last deleted record, or 0. */
@@ -118,6 +146,12 @@ public final class DeviceStreamIndex implements Closeable {
         RandomAccessFile file = openActiveFile();
         file.seek((long) start * RECORD_BYTES);
         file.write(bytes);
+        if (++appendCount > UNPADDED_APPEND_COUNT && recordCount + count > paddedCount) {
+          int paddingCount =
+              Math.min(MAX_PADDING_RECORD_COUNT, SEGMENT_RECORD_COUNT - start - count);
+          paddedCount = recordCount + count + paddingCount;
+          tryWritePadding(file, paddingCount);
+        }
         // Unlike the mode "rwd", this also empties the drive's cache on macOS.
         file.getChannel().force(false);
       }
@@ -126,6 +160,14 @@ public final class DeviceStreamIndex implements Closeable {
     }
     if (recentRecords.size() > MAX_RECENT_COUNT) {
       recentRecords.subList(0, recentRecords.size() - MAX_RECENT_COUNT / 2).clear();
+    }
+  }
+
+  private static void tryWritePadding(RandomAccessFile file, int recordCount) {
+    try {
+      file.write(new byte[recordCount * RECORD_BYTES]);
+    } catch (IOException expected) {
+      // A nearly full disk may still take the records themselves.
     }
   }
 
@@ -154,6 +196,7 @@ public final class DeviceStreamIndex implements Closeable {
   void truncateRecords(long count) throws IOException {
     close();
     recentRecords.clear();
+    paddedCount = 0;
     for (long index = recordCount / SEGMENT_RECORD_COUNT;
         index * SEGMENT_RECORD_COUNT >= count;
         index--) {

@@ -9,6 +9,9 @@ import java.util.List;
 
 /** The stream behind a {@link Subscription}. Reads block on the disk. */
 interface MessageSource {
+  /** Bounds the duration of {@link #mayEndAtGap}. */
+  int MAX_GAP_SEARCH_COUNT = 1 << 18;
+
   /**
    * Reads after {@code cursor}. The first message may exceed {@code maxPayloadBytes}.
    *
@@ -16,6 +19,11 @@ interface MessageSource {
    * @throws BalticException if {@code cursor} is no position in the stream
    */
   Batch readBatch(Cursor cursor, int maxCount, int maxPayloadBytes, boolean includesBackfill);
+
+  /** Implements {@link Subscription#mayEndAtGap}. */
+  default boolean mayEndAtGap(Cursor cursor) {
+    return true;
+  }
 
   static BalticException createMismatchException(String cause) {
     return new BalticException(

@@ -16,6 +16,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -27,13 +30,13 @@ import org.slf4j.LoggerFactory;
  * synced, and a failure only weakens the check. Thread-safe; the methods block on the disk.
  */
 public final class ServedOffsets {
+  /** Further channels open their file for each write. */
+  private static final int MAX_OPEN_FILE_COUNT = 16;
+
   private final Path directory;
 
-  /** The highest offset that this process has served in any stream or page, by channel name. */
-  private final Map<String, Long> highestOffsets = new ConcurrentHashMap<>();
-
-  private final Map<String, Object> fileLocks = new ConcurrentHashMap<>();
-
+  private final Map<String, ChannelEntries> channels = new ConcurrentHashMap<>();
+  private final Semaphore descriptorPermits = new Semaphore(MAX_OPEN_FILE_COUNT);
   private volatile boolean isClosed;
 
   public ServedOffsets(Path dataDirectory) {
@@ -43,17 +46,20 @@ public final class ServedOffsets {
   /** Waits for the running writes, and prevents those of reads that outlast the node. */
   void close() {
     isClosed = true;
-    fileLocks.forEach(
-        (channelName, lock) -> {
-          synchronized (lock) {
-            fileLocks.remove(channelName);
-          }
-        });
+    channels.values().forEach(ChannelEntries::closeFile);
   }
 
   /** Records, in memory, that an application gets {@code offset}. */
   void recordOffset(String channelName, long offset) {
-    highestOffsets.merge(channelName, offset, Math::max);
+    AtomicLong highestOffset = getEntries(channelName).highestOffset;
+    if (offset > highestOffset.get()) {
+      highestOffset.accumulateAndGet(offset, Math::max);
+    }
+  }
+
+  private ChannelEntries getEntries(String channelName) {
+    ChannelEntries entries = channels.get(channelName);
+    return entries != null ? entries : channels.computeIfAbsent(channelName, ChannelEntries::new);
   }
 
   /** Stores the entries of consecutive {@code messages}, before they are served. */
@@ -65,51 +71,7 @@ public final class ServedOffsets {
     for (StoredMessage message : messages) {
       entries.putInt(hashId(message.author(), message.postId())).putInt(message.prefixHash());
     }
-    writeEntries(channelName, messages.get(0).offset(), entries);
-  }
-
-  private void writeEntries(String channelName, long firstOffset, ByteBuffer entries) {
-    synchronized (fileLocks.computeIfAbsent(channelName, unused -> new Object())) {
-      if (isClosed) {
-        return;
-      }
-      try {
-        if (!Files.isDirectory(directory)) {
-          Files.createDirectory(directory);
-        }
-        int fileIndex = 0;
-        while (!tryWriteEntries(getFile(channelName, fileIndex), firstOffset, entries)) {
-          fileIndex++;
-        }
-      } catch (IOException e) {
-        logFailure(e);
-      }
-    }
-  }
-
-  /**
-   * Returns false if {@code path} has another entry for one of the offsets from {@code
-   * firstOffset}.
-   */
-  private static boolean tryWriteEntries(Path path, long firstOffset, ByteBuffer entries)
-      throws IOException {
-    try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
-      ByteBuffer stored = readEntries(file, firstOffset, entries.capacity());
-      boolean isChanged = false;
-      for (int index = 0; index < entries.capacity(); index += Long.BYTES) {
-        if (stored.getLong(index) != entries.getLong(index)) {
-          if (stored.getLong(index) != 0) {
-            return false;
-          }
-          isChanged = true;
-        }
-      }
-      if (isChanged) {
-        file.seek(firstOffset * Long.BYTES);
-        file.write(entries.array(), entries.arrayOffset(), entries.capacity());
-      }
-      return true;
-    }
+    getEntries(channelName).writeEntries(messages.get(0).offset(), entries);
   }
 
   /**
@@ -123,12 +85,12 @@ public final class ServedOffsets {
     if (prefixHashes.isEmpty()) {
       if (offset
           > Math.max(
-              reader.getInitialMessageCount(), highestOffsets.getOrDefault(channelName, 0L))) {
+              reader.getInitialMessageCount(), getEntries(channelName).highestOffset.get())) {
         return false;
       } else if (offset > reader.getFloorOffset()) {
         ByteBuffer entry = ByteBuffer.allocate(Long.BYTES);
         entry.putInt(hashId(id.author(), id.postId())).putInt(reader.getPrefixHash(offset));
-        writeEntries(channelName, offset, entry);
+        getEntries(channelName).writeEntries(offset, entry);
       }
       return true;
     }
@@ -140,7 +102,7 @@ public final class ServedOffsets {
     for (int fileIndex = 0; Files.exists(getFile(channelName, fileIndex)); fileIndex++) {
       try (RandomAccessFile file =
           new RandomAccessFile(getFile(channelName, fileIndex).toFile(), "r")) {
-        long entry = readEntries(file, offset, Long.BYTES).getLong();
+        long entry = readEntries(file, file.length(), offset, Long.BYTES).getLong();
         if (entry != 0 && (int) (entry >>> Integer.SIZE) == hashId(id.author(), id.postId())) {
           prefixHashes.add((int) entry);
         }
@@ -152,10 +114,10 @@ public final class ServedOffsets {
   }
 
   /** Returns zeros for the offsets without a complete entry. */
-  private static ByteBuffer readEntries(RandomAccessFile file, long firstOffset, int byteCount)
-      throws IOException {
+  private static ByteBuffer readEntries(
+      RandomAccessFile file, long fileBytes, long firstOffset, int byteCount) throws IOException {
     byte[] bytes = new byte[byteCount];
-    long availableBytes = (file.length() / Long.BYTES - firstOffset) * Long.BYTES;
+    long availableBytes = (fileBytes / Long.BYTES - firstOffset) * Long.BYTES;
     if (availableBytes > 0) {
       file.seek(firstOffset * Long.BYTES);
       file.readFully(bytes, 0, (int) Math.min(byteCount, availableBytes));
@@ -173,5 +135,95 @@ public final class ServedOffsets {
 
   private void logFailure(IOException failure) {
     LoggerFactory.getLogger(BalticNode.class).debug("cannot use {}", directory, failure);
+  }
+
+  /** One channel's entries. The file that took the last ones stays open. */
+  private final class ChannelEntries {
+    /** The highest offset that this process has served in any stream or page. */
+    final AtomicLong highestOffset = new AtomicLong();
+
+    private final String channelName;
+    private final Path firstPath;
+
+    // Guarded by this.
+    private @Nullable RandomAccessFile file;
+    private @Nullable Path path;
+    private long fileBytes;
+    private boolean hasPermit;
+
+    ChannelEntries(String channelName) {
+      this.channelName = channelName;
+      firstPath = getFile(channelName, 0);
+    }
+
+    synchronized void writeEntries(long firstOffset, ByteBuffer entries) {
+      if (isClosed) {
+        return;
+      }
+      try {
+        int fileIndex = 0;
+        while (!tryWriteEntries(
+            openFile(fileIndex == 0 ? firstPath : getFile(channelName, fileIndex)),
+            firstOffset,
+            entries)) {
+          fileIndex++;
+        }
+        hasPermit = hasPermit || descriptorPermits.tryAcquire();
+        if (!hasPermit) {
+          closeFile();
+        }
+      } catch (IOException e) {
+        logFailure(e);
+        closeFile();
+      }
+    }
+
+    /**
+     * Returns false if {@code target} has another entry for one of the offsets from {@code
+     * firstOffset}.
+     */
+    private boolean tryWriteEntries(RandomAccessFile target, long firstOffset, ByteBuffer entries)
+        throws IOException {
+      ByteBuffer stored = readEntries(target, fileBytes, firstOffset, entries.capacity());
+      boolean isChanged = false;
+      for (int index = 0; index < entries.capacity(); index += Long.BYTES) {
+        if (stored.getLong(index) != entries.getLong(index)) {
+          if (stored.getLong(index) != 0) {
+            return false;
+          }
+          isChanged = true;
+        }
+      }
+      if (isChanged) {
+        target.seek(firstOffset * Long.BYTES);
+        target.write(entries.array(), entries.arrayOffset(), entries.capacity());
+        fileBytes = Math.max(fileBytes, firstOffset * Long.BYTES + entries.capacity());
+      }
+      return true;
+    }
+
+    private RandomAccessFile openFile(Path filePath) throws IOException {
+      if (file == null || !filePath.equals(path)) {
+        closeFile();
+        if (!Files.isDirectory(directory)) {
+          Files.createDirectory(directory);
+        }
+        file = new RandomAccessFile(filePath.toFile(), "rw");
+        path = filePath;
+        fileBytes = file.length();
+      }
+      return file;
+    }
+
+    synchronized void closeFile() {
+      try {
+        if (file != null) {
+          file.close();
+        }
+      } catch (IOException e) {
+        logFailure(e);
+      }
+      file = null;
+    }
   }
 }

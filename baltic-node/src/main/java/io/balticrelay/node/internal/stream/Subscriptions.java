@@ -171,8 +171,23 @@ public final class Subscriptions {
             : byChannel.computeIfAbsent(channel, key -> ConcurrentHashMap.newKeySet());
     DefaultSubscription subscription =
         new DefaultSubscription(
-            (cursor, maxCount, maxPayloadBytes, includesBackfill) ->
-                readBatch(channel, source, cursor, maxCount, maxPayloadBytes, includesBackfill),
+            new MessageSource() {
+              @Override
+              public Batch readBatch(
+                  Cursor cursor, int maxCount, int maxPayloadBytes, boolean includesBackfill) {
+                return Subscriptions.this.readBatch(
+                    channel, source, cursor, maxCount, maxPayloadBytes, includesBackfill);
+              }
+
+              @Override
+              public boolean mayEndAtGap(Cursor cursor) {
+                try {
+                  return diskReads.runRead(() -> source.mayEndAtGap(cursor));
+                } catch (RuntimeException e) {
+                  return true; // The reads report the failure.
+                }
+              }
+            },
             start,
             diskReads.getExecutor(),
             futures,

@@ -26,17 +26,21 @@ import io.balticrelay.node.identity.DeviceIdentity;
 import io.balticrelay.node.internal.DefaultBalticNode;
 import io.balticrelay.node.internal.DefaultNodeBuilder;
 import io.balticrelay.node.internal.NodeEngine;
+import io.balticrelay.node.internal.stream.DeviceStreamIndex.IndexRecord;
 import io.balticrelay.protocol.channel.FetchPriority;
 import io.balticrelay.protocol.channel.Statement;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.DeviceClass;
+import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.wire.schema.ReplicationSchema;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.LongStream;
@@ -123,6 +127,45 @@ class DeviceStreamTest {
         .isEqualTo(LongStream.rangeClosed(1, messageCount).toArray());
     assertThat(readAll(startNode(), messages.get(6).cursor()))
         .isEqualTo(messages.subList(7, messageCount));
+  }
+
+  @Test
+  void resumesAfterTheZerosThatFrequentAppendsWriteAhead() throws Exception {
+    Path directory = Files.createTempDirectory(dataDirectory, "order");
+    List<IndexRecord> records = new ArrayList<>();
+    for (int session = 0; session < 2; session++) {
+      try (DeviceStreamIndex index = new DeviceStreamIndex(directory, new DeviceStreamFiles())) {
+        assertThat(index.getRecordCount()).isEqualTo(records.size());
+        assertThat(index.readRecords(0, 999)).isEqualTo(records);
+        Set<Long> fileSizes = new HashSet<>();
+        for (int count = 0; count < 200; count++) {
+          records.add(
+              new IndexRecord(new ChannelId(1), records.size() + 1L, new MemberId(2), 0, 0, 0, 0));
+          index.appendRecords(records.subList(records.size() - 1, records.size()));
+          fileSizes.add(Files.size(directory.resolve("0000000000000000.order")));
+        }
+        assertThat(fileSizes).hasSizeLessThan(40);
+      }
+    }
+  }
+
+  @Test
+  void predictsAGapOnlyWhereTheIndexHasOne() throws Exception {
+    author.storeMessages("chat", "jobs");
+    List<Message> messages = readAndClose();
+    Cursor first = messages.get(0).cursor();
+    try (BalticNode node = startNode()) {
+      assertThat(awaitResult(node.subscribeAll(first).mayEndAtGap(first))).isFalse();
+      assertThat(awaitResult(node.subscribe("jobs", 0).mayEndAtGap(Cursor.START))).isFalse();
+    }
+    author.pruneMessages("chat", "jobs");
+    Cursor last = messages.get(messages.size() - 1).cursor();
+
+    BalticNode node = startNode();
+
+    assertThat(awaitResult(node.subscribeAll(first).mayEndAtGap(first))).isTrue();
+    assertThat(awaitResult(node.subscribe("jobs", 0).mayEndAtGap(Cursor.START))).isTrue();
+    assertThat(awaitResult(node.subscribeAll(last).mayEndAtGap(last))).isFalse();
   }
 
   @ParameterizedTest
