@@ -18,15 +18,18 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**
- * Verifies ranges on worker threads, and a lone message on the protocol thread. The ranges of one
- * turn of the protocol thread form a batch, which wakes a worker once. Reports the results in the
- * order of the calls.
+ * Verifies ranges on worker threads, and a few live messages on the protocol thread. The ranges of
+ * one turn of the protocol thread form a batch, which wakes a worker once. Reports the results in
+ * the order of the calls.
  */
 public final class DeviceAuthenticator implements Authenticator {
   /**
    * Limits a batch to about 2 ms of signatures, so that a frame of short ranges uses all workers.
    */
   static final int MAX_BATCH_COUNT = 32;
+
+  /** About half a millisecond on the protocol thread. */
+  private static final int MAX_INLINE_MESSAGE_COUNT = 8;
 
   private final DeviceIdentity identity;
   private final Executor protocolExecutor;
@@ -109,12 +112,20 @@ public final class DeviceAuthenticator implements Authenticator {
     }
     List<Verification> submitted = new ArrayList<>(batch);
     batch.clear();
-    // Waking a worker, and then this thread again, costs as much as checking one signature.
-    if (verifications.size() == 1 && submitted.get(0).range.posts().size() == 1) {
+    // Waking a worker, and then this thread again, costs more than the parallelism gains.
+    if (verifications.size() == submitted.size() && isLiveBatch(submitted)) {
       verifyBatch(submitted, this::reportResults);
     } else {
       workerExecutor.execute(() -> verifyBatch(submitted, this::scheduleReport));
     }
+  }
+
+  private static boolean isLiveBatch(List<Verification> submitted) {
+    boolean isLive = submitted.size() <= MAX_INLINE_MESSAGE_COUNT;
+    for (Verification verification : submitted) {
+      isLive &= verification.range.posts().size() == 1;
+    }
+    return isLive;
   }
 
   private void verifyBatch(List<Verification> submitted, Runnable onDone) {

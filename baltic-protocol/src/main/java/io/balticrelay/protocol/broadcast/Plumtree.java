@@ -88,7 +88,11 @@ public final class Plumtree {
       if (lazyQueue.containsFeed(peer, gossip.end().author())) {
         lazyQueue.sendAnnouncements(peer, 0);
       }
-      peer.sendFrame(gossip);
+      if (peer.acceptsBatches()) {
+        peer.getLink().sendInBatch(gossip, byteCount);
+      } else {
+        peer.sendFrame(gossip);
+      }
     }
 
     @Override

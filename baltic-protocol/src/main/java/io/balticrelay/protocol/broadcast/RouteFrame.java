@@ -16,9 +16,15 @@ import java.util.List;
  * @param path the hash codes of the members from the root to the sender; empty if it has no route.
  *     They only prevent loops, so a collision excludes one route.
  * @param isFull whether the sender would refuse another child
+ * @param acceptsBatches whether pushes to the sender may wait for a batch
  */
 public record RouteFrame(
-    ChannelId channel, MemberId root, int cost, List<Integer> path, boolean isFull)
+    ChannelId channel,
+    MemberId root,
+    int cost,
+    List<Integer> path,
+    boolean isFull,
+    boolean acceptsBatches)
     implements ChannelFrame {
   static final int MAX_PATH_LENGTH = 24;
   static final int MAX_COST = 1_000_000;
@@ -31,7 +37,8 @@ public record RouteFrame(
         new MemberId(fields.getRoot()),
         WireReader.requireCount("cost", fields.getCost(), MAX_COST),
         List.copyOf(fields.getPathList()),
-        fields.getIsFull());
+        fields.getIsFull(),
+        fields.getAcceptsBatches());
   }
 
   @Override
@@ -47,6 +54,7 @@ public record RouteFrame(
             .setCost(cost)
             .addAllPath(path)
             .setIsFull(isFull)
+            .setAcceptsBatches(acceptsBatches)
             .build());
   }
 }

@@ -13,6 +13,7 @@ public final class ChannelPeer {
   private boolean hasReadFailed;
   private Consumer<Runnable> statementComparator = onCompared -> {};
   private boolean isEager;
+  private boolean acceptsBatches;
   private boolean isOpen = true;
 
   ChannelPeer(Link link) {
@@ -112,5 +113,14 @@ public final class ChannelPeer {
 
   public void setEager(boolean isEager) {
     this.isEager = isEager;
+  }
+
+  /** Returns the peer's {@link Channel#acceptsBatches}. */
+  public boolean acceptsBatches() {
+    return acceptsBatches;
+  }
+
+  public void setAcceptsBatches(boolean acceptsBatches) {
+    this.acceptsBatches = acceptsBatches;
   }
 }

@@ -23,6 +23,7 @@ public final class Link {
 
   private final Neighbor neighbor;
   private final Overlay overlay;
+  private final PushBatcher batcher;
   private final MemberId id;
 
   private long scheduledBytes;
@@ -37,7 +38,8 @@ public final class Link {
   private long markMillis = -1;
   private long pushedBytesAfterMark;
 
-  Link(Neighbor neighbor, Overlay overlay) {
+  Link(Neighbor neighbor, Overlay overlay, PushBatcher batcher) {
+    this.batcher = batcher;
     this.overlay = overlay;
     this.neighbor = neighbor;
     this.id = neighbor.getDescriptor().id();
@@ -135,8 +137,15 @@ public final class Link {
     previewMillis = nowMillis;
   }
 
+  /** Sends {@code frame} now, after the pushes that wait for their batch. */
   public void sendFrame(Frame frame) {
+    batcher.sendBatch(neighbor);
     neighbor.sendFrame(frame);
+  }
+
+  /** Sends {@code push} within {@link PushBatcher#INTERVAL_MILLIS}, and before any later frame. */
+  public void sendInBatch(Frame push, int byteCount) {
+    batcher.addPush(neighbor, push, byteCount);
   }
 
   public boolean isLiveLaneFull() {

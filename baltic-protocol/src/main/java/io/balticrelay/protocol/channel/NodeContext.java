@@ -24,6 +24,7 @@ public final class NodeContext extends PortContext {
   private final PendingStateWrites pendingStateWrites;
   private final OnlinePeriod onlinePeriod;
   private final Timer syncTimer;
+  private final PushBatcher pushBatcher;
   private PrivacyPolicy privacyPolicy = PrivacyPolicy.NONE;
   private long lastSyncMillis;
   private boolean isMetered;
@@ -38,6 +39,7 @@ public final class NodeContext extends PortContext {
     this.pendingStateWrites = new PendingStateWrites(this);
     this.onlinePeriod = new OnlinePeriod(this);
     this.syncTimer = createTimer(this::requestSync);
+    this.pushBatcher = new PushBatcher(this);
   }
 
   public Overlay getOverlay() {
@@ -108,7 +110,7 @@ public final class NodeContext extends PortContext {
   }
 
   public Link addLink(Neighbor neighbor) {
-    Link link = new Link(neighbor, overlay);
+    Link link = new Link(neighbor, overlay, pushBatcher);
     // The new link must not hide that the others have stopped responding.
     onlinePeriod.updateState();
     links.put(neighbor, link);
@@ -117,6 +119,7 @@ public final class NodeContext extends PortContext {
   }
 
   public @Nullable Link removeLink(Neighbor neighbor) {
+    pushBatcher.removeNeighbor(neighbor);
     return links.remove(neighbor);
   }
 

@@ -4,6 +4,7 @@ import io.balticrelay.protocol.identity.Credential;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -20,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param credential present if {@code firstSequence} is 1, or if the receiver may lack the feed
  * @param posts at least one
  * @param signature the author's Ed25519 signature of the last message's hash
+ * @param encoding the bytes of {@link #writeTo} if they exist already, so that a range is encoded
+ *     once for the log and all peers. Nobody changes its bytes, position or limit.
  */
 @SuppressWarnings("ArrayRecordComponent") // Ranges are compared by their hashes only.
 public record MessageRange(
@@ -28,7 +31,8 @@ public record MessageRange(
     Hash previousHash,
     @Nullable Credential credential,
     List<Post> posts,
-    byte[] signature) {
+    byte[] signature,
+    @Nullable ByteBuffer encoding) {
   public static final int MAX_MESSAGE_COUNT = 1024;
 
   /** The limit on the sum of a range's payload sizes. */
@@ -37,11 +41,28 @@ public record MessageRange(
   /** The limit on the sum of {@link Post#getHeaderBytes} over a range. */
   public static final int MAX_HEADER_BYTES = 96 * 1024;
 
+  /** Exceeds the id and the length of a post, without its header. */
+  private static final int MAX_POST_OVERHEAD_BYTES = 12;
+
+  /** Exceeds the fields that a range has once. */
+  private static final int MAX_RANGE_OVERHEAD_BYTES = 240;
+
+  public MessageRange(
+      MemberId author,
+      long firstSequence,
+      Hash previousHash,
+      @Nullable Credential credential,
+      List<Post> posts,
+      byte[] signature) {
+    this(author, firstSequence, previousHash, credential, posts, signature, null);
+  }
+
   /**
    * Reads a range. Segments of store format 2 have a positive message count where later ranges have
    * a zero, and no headers.
    */
   public static MessageRange readFrom(WireReader reader) {
+    int startPosition = reader.getPosition();
     MemberId author = MemberId.readFrom(reader);
     long firstSequence = reader.readVarint();
     WireReader.requireRange("firstSequence", firstSequence, 1, MessageHeader.MAX_CLOCK);
@@ -58,22 +79,54 @@ public record MessageRange(
     }
     List<Post> posts = new ArrayList<>(postCount);
     int headerBytes = 0;
+    int payloadBytes = 0;
     while (posts.size() < postCount) {
       MessageHeader header = headers == null ? null : headers.readHeader(reader);
       Post post =
           new Post(reader.readLong(), header, reader.readBuffer(Post.MAX_STORED_PAYLOAD_BYTES));
       headerBytes += post.getHeaderBytes();
+      payloadBytes += post.payload().remaining();
       posts.add(post);
     }
     byte[] signature = reader.readBytes(Credential.SIGNATURE_BYTES);
-    MessageRange range =
-        new MessageRange(author, firstSequence, previousHash, credential, posts, signature);
-    WireReader.requireRange("payloadBytes", range.getPayloadBytes(), 0, MAX_PAYLOAD_BYTES);
+    WireReader.requireRange("payloadBytes", payloadBytes, 0, MAX_PAYLOAD_BYTES);
     WireReader.requireRange("headerBytes", headerBytes, 0, MAX_HEADER_BYTES);
-    return range;
+    ByteBuffer encoding = reader.getBytesSince(startPosition);
+    // A peer can pad its varints, which must not enlarge a record beyond the store's limit.
+    boolean isReusable =
+        headers != null
+            && encoding.remaining()
+                <= payloadBytes
+                    + headerBytes
+                    + postCount * MAX_POST_OVERHEAD_BYTES
+                    + MAX_RANGE_OVERHEAD_BYTES;
+    return new MessageRange(
+        author,
+        firstSequence,
+        previousHash,
+        credential,
+        posts,
+        signature,
+        isReusable ? encoding : null);
+  }
+
+  /** Returns this range with its {@link #encoding}. */
+  public MessageRange encodeRange() {
+    return new MessageRange(
+        author,
+        firstSequence,
+        previousHash,
+        credential,
+        posts,
+        signature,
+        ByteBuffer.wrap(WireWriter.encodeValue(this::writeTo)));
   }
 
   public void writeTo(WireWriter writer) {
+    if (encoding != null) {
+      writer.writeBytes(encoding);
+      return;
+    }
     author.writeTo(writer);
     writer.writeVarint(firstSequence);
     if (firstSequence == 1) {

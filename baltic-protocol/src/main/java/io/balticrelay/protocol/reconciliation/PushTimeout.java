@@ -2,6 +2,7 @@ package io.balticrelay.protocol.reconciliation;
 
 import io.balticrelay.protocol.channel.Channel;
 import io.balticrelay.protocol.channel.ChannelPeer;
+import io.balticrelay.protocol.channel.PushBatcher;
 import io.balticrelay.protocol.message.FeedPosition;
 import io.balticrelay.protocol.overlay.CongestionLevel;
 import java.util.ArrayDeque;
@@ -56,6 +57,7 @@ final class PushTimeout {
     // The first neighbor of a public member to fetch a message pushes it to the others.
     int staggerMillis = peer.getLink().isUplinkReserved() ? getTransmissionMillis() : 0;
     return getMillis()
+        + (channel.acceptsBatches() ? PushBatcher.INTERVAL_MILLIS : 0)
         + peer.getLink().getNeighbor().getRoundTripMillis()
         + (staggerMillis == 0
             ? 0

@@ -332,7 +332,8 @@ final class OwnFeed {
     byte[] signature = signed.range().signature();
     Credential credential = head == null ? authenticator.getCredential() : null;
     return new VerifiedRange(
-        new MessageRange(self, firstSequence, previousHash, credential, posts, signature),
+        new MessageRange(self, firstSequence, previousHash, credential, posts, signature)
+            .encodeRange(),
         signed.hashes());
   }
 }

@@ -107,6 +107,17 @@ public final class WireReader {
     return decodeEnum(index, values, values[0]);
   }
 
+  public int getPosition() {
+    return source.position();
+  }
+
+  /** Returns a view of the bytes that were read since {@code position}, without copying. */
+  public ByteBuffer getBytesSince(int position) {
+    ByteBuffer view = source.duplicate();
+    ((Buffer) view).limit(source.position()).position(position);
+    return view;
+  }
+
   public void skipRemaining() {
     ((Buffer) source).position(source.limit());
   }

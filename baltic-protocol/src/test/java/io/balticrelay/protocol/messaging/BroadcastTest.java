@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.balticrelay.protocol.broadcast.GossipFrame;
 import io.balticrelay.protocol.broadcast.PruneFrame;
 import io.balticrelay.protocol.broadcast.RouteFrame;
+import io.balticrelay.protocol.channel.PushBatcher;
 import io.balticrelay.protocol.identity.DeviceClass;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.FeedPosition;
@@ -211,6 +212,7 @@ class BroadcastTest {
     assertThat(pushCount).isLessThan(10);
     phone.links.forEach(link -> link.reverse.queuedLiveBytes = 0);
     postIds.addAll(postSteadily(laptops.get(0), 5));
+    fleet.advanceTime(PushBatcher.INTERVAL_MILLIS);
 
     assertThat(phone.getCounter("gossip_received") - pushCount).isBetween(50L, 55L);
     assertThat(phone.getStatus().eagerPeers()).hasSize(1);
@@ -231,7 +233,8 @@ class BroadcastTest {
     }
     fleet.linkToAll(faulty, laptops.subList(20, 40));
     RouteFrame falseRoute =
-        new RouteFrame(FakeFleet.CHANNEL, faulty.getRoot(FakeFleet.CHANNEL), 0, List.of(0), false);
+        new RouteFrame(
+            FakeFleet.CHANNEL, faulty.getRoot(FakeFleet.CHANNEL), 0, List.of(0), false, false);
     for (FakeLink link : faulty.links) {
       link.sendFrame(falseRoute);
       link.filter = frame -> null;

@@ -94,7 +94,7 @@ class DataPathCostTest {
         phones,
         POST_COUNT,
         Map.of(
-            Cost.WAKE_UPS, 6.0, Cost.RECEIVED_FRAMES, 2.7, Cost.FILE_READS, 0.1, Cost.SYNCS, 1.3));
+            Cost.WAKE_UPS, 5.5, Cost.RECEIVED_FRAMES, 2.7, Cost.FILE_READS, 0.1, Cost.SYNCS, 1.3));
     assertCosts(
         laptops,
         POST_COUNT,
@@ -102,7 +102,7 @@ class DataPathCostTest {
             Cost.WAKE_UPS,
             10.5,
             Cost.ENCODINGS,
-            1.5,
+            0.05,
             Cost.RECEIVED_FRAMES,
             4.2,
             Cost.FILE_READS,
@@ -253,7 +253,10 @@ class DataPathCostTest {
           frame instanceof GossipFrame gossip
               ? List.of(gossip.range())
               : frame instanceof ResponseFrame response ? response.ranges() : List.of();
-      counts.merge(Cost.ENCODINGS, (long) ranges.size(), Long::sum);
+      counts.merge(
+          Cost.ENCODINGS,
+          ranges.stream().filter(range -> range.encoding() == null).count(),
+          Long::sum);
       ByteBuffer bytes = ByteBuffer.allocate(encodedBytes);
       FrameCodec.encodeFrame(frame, bytes);
       return FrameCodec.decodeFrame(bytes.flip());

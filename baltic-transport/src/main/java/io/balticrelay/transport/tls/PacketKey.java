@@ -23,7 +23,18 @@ final class PacketKey {
   private @Nullable PacketKey nextKey;
 
   PacketKey(byte[] material) {
-    key = new SecretKeySpec(material, 0, KEY_BYTES, "AES");
+    byte[] keyBytes = Arrays.copyOf(material, KEY_BYTES);
+    key =
+        new SecretKeySpec(keyBytes, "AES") {
+          /**
+           * The cipher asks for each packet, and only reads the array. A clone is a call into the
+           * VM.
+           */
+          @Override
+          public byte[] getEncoded() {
+            return keyBytes;
+          }
+        };
     iv = Arrays.copyOfRange(material, KEY_BYTES, KEY_BYTES + IV_BYTES);
     secret = Arrays.copyOfRange(material, KEY_BYTES + IV_BYTES, MATERIAL_BYTES);
   }

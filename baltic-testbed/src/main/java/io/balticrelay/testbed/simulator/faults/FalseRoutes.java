@@ -12,7 +12,7 @@ final class FalseRoutes implements UnaryOperator<Frame> {
   @Override
   public Frame apply(Frame frame) {
     if (frame instanceof RouteFrame route && !route.path().isEmpty()) {
-      return new RouteFrame(route.channel(), route.root(), 0, route.path(), false);
+      return new RouteFrame(route.channel(), route.root(), 0, route.path(), false, false);
     }
     return frame instanceof GossipFrame gossip
         ? new IHaveFrame(gossip.channel(), List.of(), 0)
