@@ -1,6 +1,7 @@
 package io.balticrelay.cli;
 
 import io.balticrelay.cli.console.ExitCodes;
+import io.balticrelay.cli.device.AttachmentCommand;
 import io.balticrelay.cli.device.ChannelCommand;
 import io.balticrelay.cli.device.ControlCommands;
 import io.balticrelay.cli.device.DeploymentCommand;
@@ -41,6 +42,7 @@ final class BalticCommand {
         new NodeCommand(),
         new PostCommand(),
         new PostsCommand(),
+        new AttachmentCommand(),
         new TailCommand(),
         new HistoryCommand(),
         new StatusCommand(),

@@ -61,6 +61,11 @@ class CommandOutcomeIT {
         fleet.runSuccessfully("device", "approve", "--deployment", "authority", request);
     String member = " " + channel + " " + contact.id() + " --data phone";
 
+    Files.writeString(directory.resolve("photo"), "content");
+    String reference =
+        fleet.runSuccessfully(
+            "attachment", "put", "--data", "phone", "--wait", "stored", CHANNEL, "photo");
+
     assertOutputFailures(
         "--version",
         "--help",
@@ -79,6 +84,10 @@ class CommandOutcomeIT {
         "channel remove-member" + member,
         "channel set-administrator --deployment authority" + member,
         "post --data phone crew text",
+        "attachment put --data phone crew photo",
+        "attachment get --data phone " + reference + " copy",
+        "attachment status --data phone " + reference,
+        "attachment delete --data phone " + reference,
         "history --data phone crew",
         "tail --data phone crew",
         "status --data phone",

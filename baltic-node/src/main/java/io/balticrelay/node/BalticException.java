@@ -61,6 +61,14 @@ public final class BalticException extends RuntimeException {
      * Posts from after this device's removal precede readable ones. See {@link #getResumeCursor}.
      */
     UNREADABLE,
+    /** The content exceeds the limit on the size of an attachment. */
+    PAYLOAD_TOO_LARGE,
+    /** No holder has sent a part of the attachment within the timeout. */
+    UNAVAILABLE,
+    /** This device is a holder of the attachment, and so must keep it. */
+    PINNED,
+    /** This device has not put the attachment, or has deleted it. */
+    UNKNOWN_ATTACHMENT,
     /** As far as this device knows, it is not a member of the private channel. */
     NOT_A_MEMBER,
     /** Another member administers the private channel. */

@@ -1,6 +1,7 @@
 package io.balticrelay.node;
 
 import io.balticrelay.node.BalticException.Reason;
+import io.balticrelay.node.attachment.Attachments;
 import io.balticrelay.protocol.identity.Credential;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.identity.Revocation;
@@ -57,6 +58,9 @@ public abstract class BalticNode implements AutoCloseable {
 
   /** Returns this device's credential, for {@link #addChannelMember(String, Credential)}. */
   public abstract Credential getCredential();
+
+  /** Returns the calls that put and get content which is too large for a message. */
+  public abstract Attachments getAttachments();
 
   /**
    * Posts a copy of {@code payload} to a followed channel, also while offline. Every device

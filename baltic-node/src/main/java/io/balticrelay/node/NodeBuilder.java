@@ -55,6 +55,13 @@ public abstract class NodeBuilder {
   /** Sets the initial value of {@link BalticNode#setMetered}. */
   public abstract NodeBuilder setMetered(boolean isMetered);
 
+  /**
+   * Limits the disk space for the attachments that this device holds for others, and for those that
+   * it has fetched. The defaults are 32 GiB and 2 GiB on a laptop, and 512 MiB each on a phone. A
+   * lower {@code pinnedBytes} deletes nothing.
+   */
+  public abstract NodeBuilder setAttachmentQuota(long pinnedBytes, long cacheBytes);
+
   /** Adds a receiver of state, link and catch-up events. */
   public abstract NodeBuilder addListener(NodeListener listener);
 

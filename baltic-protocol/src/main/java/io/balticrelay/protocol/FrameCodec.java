@@ -1,5 +1,6 @@
 package io.balticrelay.protocol;
 
+import io.balticrelay.protocol.attachment.AttachmentFrame;
 import io.balticrelay.protocol.broadcast.GossipFrame;
 import io.balticrelay.protocol.broadcast.GraftFrame;
 import io.balticrelay.protocol.broadcast.IHaveFrame;
@@ -50,7 +51,6 @@ import io.balticrelay.protocol.signaling.RelayRequest;
 import io.balticrelay.protocol.wire.Frame;
 import io.balticrelay.protocol.wire.FrameTypes;
 import io.balticrelay.protocol.wire.MalformedDataException;
-import io.balticrelay.protocol.wire.UnknownFrame;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 import java.nio.ByteBuffer;
@@ -135,7 +135,7 @@ public final class FrameCodec {
       case FrameTypes.ARCHIVE -> ArchiveFrame.readFrom(ChannelId.readFrom(reader), reader);
       case FrameTypes.SHARED_STATEMENT -> new SharedStatementFrame(Statement.readFrom(reader));
       case FrameTypes.CLOCK -> ClockFrame.readFrom(reader);
-      default -> UnknownFrame.readFrom(type, reader);
+      default -> AttachmentFrame.readFrom(type, reader);
     };
   }
 }

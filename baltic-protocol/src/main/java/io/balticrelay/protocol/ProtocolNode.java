@@ -9,6 +9,7 @@ import io.balticrelay.protocol.messaging.MessagingService;
 import io.balticrelay.protocol.port.Counters;
 import io.balticrelay.protocol.port.Ports;
 import io.balticrelay.protocol.port.RevocationStore;
+import io.balticrelay.protocol.transfer.TransferServices;
 import java.util.Map;
 
 /** One device's protocol: the membership and the messaging on top of it. Not thread-safe. */
@@ -53,6 +54,10 @@ public final class ProtocolNode {
 
   public Messaging getMessaging() {
     return messaging;
+  }
+
+  public TransferServices getTransferServices() {
+    return messaging.getTransferServices();
   }
 
   /** Returns every counter by its snake_case name. */

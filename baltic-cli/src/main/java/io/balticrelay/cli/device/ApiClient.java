@@ -25,6 +25,8 @@ final class ApiClient {
   /** How long a node may stay silent. It sends a keep-alive on streams every 5 s. */
   static final int RESPONSE_TIMEOUT_MILLIS = 30_000;
 
+  private static final int CHUNK_BYTES = 64 * 1024;
+
   private final String baseUrl;
   private final String token;
 
@@ -127,6 +129,32 @@ final class ApiClient {
             + "; the post may be stored, so repeat it only with --key "
             + idempotencyKey,
         cause);
+  }
+
+  /** Posts a body of any size, which {@code writer} supplies. */
+  JsonNode postStream(String target, BodyWriter writer) throws IOException {
+    HttpURLConnection request = createRequest("POST", target);
+    request.setDoOutput(true);
+    request.setChunkedStreamingMode(CHUNK_BYTES);
+    // The response follows a sync of the whole body.
+    request.setReadTimeout(0);
+    // After a failure, closing the stream would end the body as if it were whole.
+    OutputStream output = request.getOutputStream();
+    writer.writeBody(output);
+    output.close();
+    return readJson(request);
+  }
+
+  interface BodyWriter {
+    void writeBody(OutputStream output) throws IOException;
+  }
+
+  /** Returns a response in which the node may stay silent for {@code waitMillis}. */
+  InputStream openContent(String target, int waitMillis) throws IOException {
+    HttpURLConnection request = createRequest("GET", target);
+    request.setReadTimeout(
+        (int) Math.min(Integer.MAX_VALUE, (long) RESPONSE_TIMEOUT_MILLIS + waitMillis));
+    return openResponse(request);
   }
 
   /** With {@code isRaw}, each JSON line is followed by its payload instead of containing it. */

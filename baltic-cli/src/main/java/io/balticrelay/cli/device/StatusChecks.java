@@ -110,6 +110,14 @@ final class StatusChecks {
         .forEachEntry(
             (id, count) ->
                 checkUnsaved(id + " (not followed)", count.asLong()).ifPresent(findings::add));
+    long attachmentCount = status.at("/attachments/unsavedCount").asLong();
+    if (attachmentCount > 0) {
+      findings.add(
+          Finding.createWarning(
+              "attachments",
+              attachmentCount + " own attachments are not yet saved",
+              "Stay online until they are. Three other members must be unmetered and have space for them."));
+    }
     checkUncounted(status).ifPresent(findings::add);
     checkCopies(status).ifPresent(findings::add);
     return findings;

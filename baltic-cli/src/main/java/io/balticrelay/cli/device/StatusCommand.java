@@ -110,6 +110,14 @@ public final class StatusCommand implements Callable<Integer> {
         status.path("version").asText(),
         status.path("state").asText());
     System.out.println(StorageChecks.describeUsage(status.path("storage")));
+    JsonNode attachments = status.path("attachments");
+    if (attachments.valueStream().anyMatch(field -> field.asLong() > 0)) {
+      System.out.printf(
+          "attachments: %d unsaved, %d MiB held for others, %d MiB cached%n",
+          attachments.path("unsavedCount").asLong(),
+          attachments.path("pinnedBytes").asLong() >> 20,
+          attachments.path("cacheBytes").asLong() >> 20);
+    }
     String channelFormat = "%10s %10s %8s %8s  %-7s  %-8s  %s%n";
     System.out.printf(
         "%n" + channelFormat,

@@ -58,13 +58,16 @@ final class ApiException extends RuntimeException {
   private static int getStatus(BalticException.Reason reason) {
     return switch (reason) {
       case NOT_A_MEMBER, NOT_ADMINISTRATOR -> 403;
-      case UNKNOWN_MESSAGE -> 404;
-      case NOT_FOLLOWED, TOO_MANY_CHANNELS, OFFLINE, DIGEST_ATTACHED, KEY_UNAVAILABLE -> 409;
+      case UNKNOWN_MESSAGE, UNKNOWN_ATTACHMENT -> 404;
+      case NOT_FOLLOWED, TOO_MANY_CHANNELS, OFFLINE, DIGEST_ATTACHED, KEY_UNAVAILABLE, PINNED ->
+          409;
+      case PAYLOAD_TOO_LARGE -> 413;
       case OFFSET_MISMATCH, PRUNED, UNREADABLE -> 410;
       case KEY_CONFLICT -> 422;
       case OVERLOADED -> 429;
       case UNREACHABLE -> 502;
       case DAMAGED, CLOSED -> 503;
+      case UNAVAILABLE -> 504;
     };
   }
 

@@ -71,6 +71,7 @@ public final class ApiServer implements AutoCloseable {
     new PostRoutes(node, budget).addRoutes(router);
     new ReadRoutes(node, budget, batchExecutor).addRoutes(router);
     new NodeRoutes(node, budget).addRoutes(router);
+    new AttachmentRoutes(node.getAttachments()).addRoutes(router);
     StaticRoutes.addRoutes(router);
     return router;
   }

@@ -12,6 +12,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +29,7 @@ final class Exchange {
   private final QueryStringDecoder target;
   private final HttpHeaders headers;
   private final byte[] body;
+  private final @Nullable RequestBody streamedBody;
   private final HttpVersion version;
   private final boolean isKeepAlive;
   private final Consumer<Exchange> onFinished;
@@ -40,6 +42,7 @@ final class Exchange {
     this.target = new QueryStringDecoder(request.uri());
     this.headers = request.headers();
     this.body = ByteBufUtil.getBytes(request.content());
+    this.streamedBody = request instanceof StreamedRequest streamed ? streamed.body : null;
     this.version = request.protocolVersion();
     this.isKeepAlive = supportsChunks() && HttpUtil.isKeepAlive(request);
     this.onFinished = onFinished;
@@ -62,6 +65,11 @@ final class Exchange {
     return body;
   }
 
+  /** Requires a route of {@link Router#addStreamRoute}. A read blocks. */
+  InputStream getStreamedBody() {
+    return Objects.requireNonNull(streamedBody);
+  }
+
   /** Returns the body as UTF-8, without a byte-order mark or surrounding white space. */
   String getBodyText() {
     return new String(body, StandardCharsets.UTF_8).replace("\uFEFF", "").strip();
@@ -73,7 +81,7 @@ final class Exchange {
   }
 
   boolean isKeepAlive() {
-    return isKeepAlive;
+    return isKeepAlive && (streamedBody == null || streamedBody.isComplete());
   }
 
   /** Sets the task that runs on the event loop when the client closes its sending side. */
@@ -177,13 +185,24 @@ final class Exchange {
 
   /** Sends a whole response, or the last part of a streamed one. */
   void sendLast(Object message) {
-    ChannelFuture unused = writeLast(message);
+    if (streamedBody == null) {
+      ChannelFuture unused = writeLast(message);
+    } else {
+      CompletableFuture<?> unused =
+          streamedBody
+              .discardBody()
+              .thenRunAsync(
+                  () -> {
+                    ChannelFuture unusedWrite = writeLast(message);
+                  },
+                  connection.eventLoop());
+    }
   }
 
   /** Like {@link #sendLast}, and returns the write. */
   ChannelFuture writeLast(Object message) {
     if (message instanceof HttpResponse response) {
-      HttpUtil.setKeepAlive(response, isKeepAlive);
+      HttpUtil.setKeepAlive(response, isKeepAlive());
     }
     return connection.writeAndFlush(message).addListener(written -> onFinished.accept(this));
   }

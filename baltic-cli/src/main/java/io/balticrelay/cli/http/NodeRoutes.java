@@ -8,6 +8,7 @@ import io.balticrelay.node.NodeConfiguration;
 import io.balticrelay.node.NodeStatus;
 import io.balticrelay.node.Revocations;
 import io.balticrelay.node.StorageStatus;
+import io.balticrelay.node.attachment.AttachmentSummary;
 import io.balticrelay.protocol.discovery.NetworkProblem;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.membership.Membership;
@@ -18,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** The routes that control and describe the node. */
 final class NodeRoutes {
@@ -36,7 +38,11 @@ final class NodeRoutes {
         "GET",
         "/v1/status",
         (exchange, path) ->
-            exchange.sendJsonWhenComplete(node.getStatus().thenApply(NodeRoutes::describeStatus)));
+            exchange.sendJsonWhenComplete(
+                node.getStatus()
+                    .thenCombine(
+                        node.getAttachments().getSummary().exceptionally(failure -> null),
+                        NodeRoutes::describeStatus)));
     RetentionRoutes.addRoutes(node, router);
     PrivateChannelRoutes.addRoutes(node, router);
     String channelPath = "/v1/channels/{channel}";
@@ -129,7 +135,8 @@ final class NodeRoutes {
                         Metrics.formatStatus(status, budget.getUnsentBytes()))));
   }
 
-  private static Map<String, Object> describeStatus(NodeStatus status) {
+  private static Map<String, Object> describeStatus(
+      NodeStatus status, @Nullable AttachmentSummary attachments) {
     Map<ChannelId, String> channelNames = new HashMap<>();
     Map<String, Object> channels = new LinkedHashMap<>();
     status
@@ -177,6 +184,16 @@ final class NodeRoutes {
         channels,
         "unfollowedUnsavedCounts",
         unfollowedCounts,
+        "attachments",
+        attachments == null
+            ? null
+            : Json.createObject(
+                "unsavedCount",
+                attachments.unsavedCount(),
+                "pinnedBytes",
+                attachments.pinnedBytes(),
+                "cacheBytes",
+                attachments.cacheBytes()),
         "uncountedChannels",
         status.uncountedChannels(),
         "retiring",

@@ -145,12 +145,15 @@ final class PostRoutes {
   }
 
   /** Returns 0 if the request waits only for stored. */
-  private static long getSavedTimeoutMillis(Exchange exchange) {
-    long timeoutMillis =
-        exchange.getLongParameter("timeout_ms", DEFAULT_TIMEOUT_MILLIS, MAX_TIMEOUT_MILLIS);
+  static long getSavedTimeoutMillis(Exchange exchange) {
+    long timeoutMillis = getTimeoutMillis(exchange);
     return exchange.getChoiceParameter("wait", "saved", "stored").equals("saved")
         ? timeoutMillis
         : 0;
+  }
+
+  static long getTimeoutMillis(Exchange exchange) {
+    return exchange.getLongParameter("timeout_ms", DEFAULT_TIMEOUT_MILLIS, MAX_TIMEOUT_MILLIS);
   }
 
   /** The timeout never shortens the wait for stored, because 202 promises durability. */
@@ -164,7 +167,7 @@ final class PostRoutes {
   }
 
   /** Returns no holders after the deadline, or once the client has gone. */
-  private static CompletableFuture<List<MemberId>> awaitHolders(
+  static CompletableFuture<List<MemberId>> awaitHolders(
       Exchange exchange, CompletableFuture<List<MemberId>> saved, long deadlineNanos) {
     long remainingNanos = deadlineNanos - System.nanoTime();
     if (remainingNanos <= 0) {

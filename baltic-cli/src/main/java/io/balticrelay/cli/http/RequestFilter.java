@@ -1,8 +1,10 @@
 package io.balticrelay.cli.http;
 
+import io.balticrelay.node.attachment.Attachments;
 import io.balticrelay.protocol.message.Post;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
@@ -10,12 +12,14 @@ import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.handler.codec.http.TooLongHttpLineException;
 import io.netty.util.ReferenceCountUtil;
 import java.net.InetSocketAddress;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Refuses a malformed, unauthorized or oversized request before its body is buffered. It passes an
@@ -26,9 +30,13 @@ final class RequestFilter extends ChannelInboundHandlerAdapter {
 
   private final AccessPolicy accessPolicy;
   private final Router router;
-  private int maxBodyBytes;
+  private long maxBodyBytes;
   private long bodyByteCount;
   private boolean hasRefused;
+  private Router.BodyKind bodyKind = Router.BodyKind.NONE;
+
+  /** The streamed body that is being received. It has its own limit. */
+  private @Nullable RequestBody openBody;
 
   RequestFilter(AccessPolicy accessPolicy, Router router) {
     this.accessPolicy = accessPolicy;
@@ -41,6 +49,10 @@ final class RequestFilter extends ChannelInboundHandlerAdapter {
       ReferenceCountUtil.release(message);
       return;
     }
+    if (openBody != null) {
+      addBodyPart(openBody, (HttpContent) message);
+      return;
+    }
     try {
       checkMessage((HttpObject) message, (InetSocketAddress) context.channel().localAddress());
     } catch (ApiException refusal) {
@@ -49,7 +61,39 @@ final class RequestFilter extends ChannelInboundHandlerAdapter {
       context.fireChannelRead(refusal);
       return;
     }
-    context.fireChannelRead(message);
+    if (message instanceof HttpRequest request && bodyKind == Router.BodyKind.STREAMED) {
+      openBody = new RequestBody(context.channel(), HttpUtil.is100ContinueExpected(request));
+      context.fireChannelRead(new StreamedRequest(request, openBody));
+    } else {
+      context.fireChannelRead(message);
+    }
+  }
+
+  private void addBodyPart(RequestBody body, HttpContent part) {
+    if (part.decoderResult().isFailure()) {
+      hasRefused = true;
+      body.endBody();
+    } else {
+      openBody = part instanceof LastHttpContent ? null : body;
+      body.addPart(part);
+    }
+    part.release();
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (openBody != null && event instanceof ChannelInputShutdownEvent) {
+      openBody.endBody();
+    }
+    context.fireUserEventTriggered(event);
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    if (openBody != null) {
+      openBody.endBody();
+    }
+    context.fireChannelInactive();
   }
 
   private void checkMessage(HttpObject message, InetSocketAddress localAddress) {
@@ -65,9 +109,15 @@ final class RequestFilter extends ChannelInboundHandlerAdapter {
     if (message instanceof HttpRequest request) {
       normalizeTarget(request);
       accessPolicy.checkRequest(request, localAddress.getAddress());
+      bodyKind = router.getBodyKind(request);
       checkFraming(request);
       // A client without the token cannot make the node buffer a body.
-      maxBodyBytes = AccessPolicy.requiresToken(request) ? Post.MAX_PAYLOAD_BYTES : 0;
+      maxBodyBytes =
+          AccessPolicy.requiresToken(request)
+              ? (bodyKind == Router.BodyKind.STREAMED
+                  ? Attachments.MAX_BYTES
+                  : Post.MAX_PAYLOAD_BYTES)
+              : 0;
       checkBodySize(HttpUtil.getContentLength(request, 0L));
       bodyByteCount = 0;
     }
@@ -106,7 +156,7 @@ final class RequestFilter extends ChannelInboundHandlerAdapter {
     checkEncoding(request, HttpHeaderNames.CONTENT_ENCODING, "identity", 415);
     if (!HttpUtil.isContentLengthSet(request)
         && !HttpUtil.isTransferEncodingChunked(request)
-        && router.requiresBody(request)) {
+        && bodyKind != Router.BodyKind.NONE) {
       throw new ApiException(
           411, "length_required", "expected Content-Length or 'Transfer-Encoding: chunked'");
     }

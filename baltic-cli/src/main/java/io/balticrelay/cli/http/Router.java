@@ -21,12 +21,17 @@ final class Router {
    * one segment. A GET route also answers HEAD.
    */
   void addRoute(String method, String template, Handler handler) {
-    routes.add(Route.parseTemplate(method, template, false, handler));
+    routes.add(Route.parseTemplate(method, template, BodyKind.NONE, handler));
   }
 
   /** Adds a POST route that reads the request body. */
   void addBodyRoute(String template, Handler handler) {
-    routes.add(Route.parseTemplate("POST", template, true, handler));
+    routes.add(Route.parseTemplate("POST", template, BodyKind.BUFFERED, handler));
+  }
+
+  /** Adds a POST route that reads {@link Exchange#getStreamedBody}. */
+  void addStreamRoute(String template, Handler handler) {
+    routes.add(Route.parseTemplate("POST", template, BodyKind.STREAMED, handler));
   }
 
   /** Returns the query parameters of each route, by its method, a space and its path template. */
@@ -38,15 +43,15 @@ final class Router {
                 route -> Set.copyOf(route.parameterNames())));
   }
 
-  /** Returns whether the handler of {@code request} reads its body. */
-  boolean requiresBody(HttpRequest request) {
+  /** Returns how the handler of {@code request} reads its body. */
+  BodyKind getBodyKind(HttpRequest request) {
     String[] segments = new QueryStringDecoder(request.uri()).rawPath().split("/", -1);
-    return routes.stream()
-        .anyMatch(
-            route ->
-                route.hasBody()
-                    && route.method().equals(request.method().name())
-                    && route.matchesPath(segments));
+    for (Route route : routes) {
+      if (route.method().equals(request.method().name()) && route.matchesPath(segments)) {
+        return route.bodyKind();
+      }
+    }
+    return BodyKind.NONE;
   }
 
   void routeRequest(Exchange exchange) {
@@ -82,6 +87,12 @@ final class Router {
     return response;
   }
 
+  enum BodyKind {
+    NONE,
+    BUFFERED,
+    STREAMED
+  }
+
   /** Answers {@code exchange}, now or later, unless it throws. */
   interface Handler {
     void handleRequest(Exchange exchange, List<String> pathParameters);
@@ -91,15 +102,15 @@ final class Router {
       String method,
       List<String> segments,
       List<String> parameterNames,
-      boolean hasBody,
+      BodyKind bodyKind,
       Handler handler) {
-    static Route parseTemplate(String method, String template, boolean hasBody, Handler handler) {
+    static Route parseTemplate(String method, String template, BodyKind bodyKind, Handler handler) {
       List<String> parts = List.of(template.split("[?&]", -1));
       return new Route(
           method,
           List.of(parts.get(0).split("/", -1)),
           parts.subList(1, parts.size()),
-          hasBody,
+          bodyKind,
           handler);
     }
 
@@ -133,7 +144,7 @@ final class Router {
                   + (parameterNames.isEmpty() ? "none" : String.join(", ", parameterNames)));
         }
       }
-      if (!hasBody && !Set.of("", "{}").contains(exchange.getBodyText())) {
+      if (bodyKind == BodyKind.NONE && !Set.of("", "{}").contains(exchange.getBodyText())) {
         throw new IllegalArgumentException(
             "this call takes no body, got "
                 + exchange.getBody().length

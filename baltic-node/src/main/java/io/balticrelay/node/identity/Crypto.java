@@ -3,6 +3,7 @@ package io.balticrelay.node.identity;
 import io.balticrelay.protocol.identity.Credential;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
 import javax.crypto.Cipher;
 
 /** The process's cryptography provider, which is loaded at its first use. */
@@ -36,6 +37,10 @@ public final class Crypto {
    */
   public static Cipher createAesGcmCipher() throws GeneralSecurityException {
     return Cipher.getInstance("AES/GCM/NoPadding", ((ConscryptProvider) getProvider()).provider);
+  }
+
+  public static MessageDigest createSha256() {
+    return getProvider().createSha256();
   }
 
   static CryptoProvider getProvider() {

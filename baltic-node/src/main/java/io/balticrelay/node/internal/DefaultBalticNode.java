@@ -18,6 +18,8 @@ import io.balticrelay.node.PostStatus;
 import io.balticrelay.node.StoredPost;
 import io.balticrelay.node.StoredPostPage;
 import io.balticrelay.node.Subscription;
+import io.balticrelay.node.attachment.Attachments;
+import io.balticrelay.node.internal.attachment.DefaultAttachments;
 import io.balticrelay.node.internal.codec.StatementText;
 import io.balticrelay.node.internal.execution.ApplicationFutures;
 import io.balticrelay.node.internal.execution.ProtocolCalls;
@@ -28,6 +30,7 @@ import io.balticrelay.node.internal.privacy.PrivateChannel;
 import io.balticrelay.node.internal.roster.AuthorityStatements;
 import io.balticrelay.node.internal.state.FollowedChannels;
 import io.balticrelay.node.internal.stream.HistoryReader;
+import io.balticrelay.protocol.attachment.AttachmentService;
 import io.balticrelay.protocol.channel.Statement;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.Credential;
@@ -327,6 +330,11 @@ public final class DefaultBalticNode extends BalticNode {
   }
 
   @Override
+  public Attachments getAttachments() {
+    return new DefaultAttachments(engine.attachments);
+  }
+
+  @Override
   public CompletableFuture<Void> setMetered(boolean isMetered) {
     return futures.publishCall(engine.calls.runCall(() -> engine.setMetered(isMetered)));
   }
@@ -337,8 +345,10 @@ public final class DefaultBalticNode extends BalticNode {
         engine.calls.runCall(
             () -> {
               engine.store.requireWritable();
+              AttachmentService attachments = engine.attachments.getService();
               membership.startRetirement();
               messaging.startRetirement();
+              attachments.checkHolders();
             }));
   }
 

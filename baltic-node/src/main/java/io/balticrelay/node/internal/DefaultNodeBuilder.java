@@ -9,6 +9,7 @@ import io.balticrelay.node.NodeListener;
 import io.balticrelay.node.internal.execution.NodeEnvironment;
 import io.balticrelay.node.internal.runtime.NodeThreads;
 import io.balticrelay.node.internal.runtime.Preloader;
+import io.balticrelay.protocol.attachment.AttachmentQuota;
 import io.balticrelay.protocol.membership.MembershipConfig.Reachability;
 import io.balticrelay.protocol.port.Transport;
 import io.balticrelay.transport.socket.SocketSettings;
@@ -42,6 +43,7 @@ public final class DefaultNodeBuilder extends NodeBuilder {
   Reachability reachability = Reachability.UNKNOWN;
   boolean isOffline;
   boolean isMetered;
+  @Nullable AttachmentQuota attachmentQuota;
   LongSupplier monotonicClock = System::nanoTime;
   public NodeEnvironment environment = new NodeEnvironment();
   @Nullable NodeThreads threads;
@@ -109,6 +111,12 @@ public final class DefaultNodeBuilder extends NodeBuilder {
   @Override
   public NodeBuilder setOffline(boolean isOffline) {
     this.isOffline = isOffline;
+    return this;
+  }
+
+  @Override
+  public NodeBuilder setAttachmentQuota(long pinnedBytes, long cacheBytes) {
+    attachmentQuota = new AttachmentQuota(pinnedBytes, cacheBytes);
     return this;
   }
 

@@ -93,6 +93,7 @@ public final class EventDispatcher implements Membership.Listener, Messaging.Lis
       LoggerFactory.getLogger(BalticNode.class).debug("member {} is revoked", member);
     }
     engine.privateChannels.onMemberRevoked();
+    engine.attachments.onMemberRevoked();
     dispatchEvent(listener -> listener.onMemberRevoked(member));
   }
 

@@ -5,6 +5,7 @@ import io.balticrelay.node.NodeConfiguration;
 import io.balticrelay.node.identity.Crypto;
 import io.balticrelay.node.identity.DeviceAuthenticator;
 import io.balticrelay.node.identity.DeviceIdentity;
+import io.balticrelay.node.internal.attachment.AttachmentHost;
 import io.balticrelay.node.internal.execution.ApplicationFutures;
 import io.balticrelay.node.internal.execution.DiskReads;
 import io.balticrelay.node.internal.execution.EventLoopScheduler;
@@ -30,6 +31,7 @@ import io.balticrelay.node.internal.stream.StoreStreams;
 import io.balticrelay.node.internal.stream.Subscriptions;
 import io.balticrelay.node.internal.stream.UnreadableMessages;
 import io.balticrelay.protocol.ProtocolNode;
+import io.balticrelay.protocol.attachment.AttachmentQuota;
 import io.balticrelay.protocol.channel.StatementSet;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.membership.MembershipConfig;
@@ -80,6 +82,7 @@ public final class NodeEngine implements PrivacyHost {
   public final EventDispatcher events;
   public final ProtocolNode protocol;
   final PostTracker posts;
+  final AttachmentHost attachments;
   final StoreMonitor storeMonitor;
   final DiskReads diskReads;
   final MessageFactory messageFactory;
@@ -218,6 +221,14 @@ public final class NodeEngine implements PrivacyHost {
     privateChannels =
         new PrivateChannels(services, this, identity.getMemberId(), settings.dataDirectory);
     resources.push(privateChannels);
+    attachments =
+        new AttachmentHost(
+            services,
+            threads.getCallbackExecutor(),
+            settings.attachmentQuota == null
+                ? AttachmentQuota.getDefault(identity.getDeviceClass())
+                : settings.attachmentQuota);
+    resources.push(attachments::close);
     incompleteChannels = new IncompleteChannels(store.getState());
     Ports ports =
         new Ports(scheduler, transport, store, authenticator, random, new ZstdCompressor());
@@ -399,6 +410,7 @@ public final class NodeEngine implements PrivacyHost {
     followedChannels.getNames().keySet().forEach(store::getReader);
     followedChannels.getAll().keySet().forEach(this::applyChannel);
     privateChannels.startChannels();
+    attachments.startService();
     setMetered(settings.isMetered);
     if (!settings.isOffline) {
       protocol.getMembership().connect();

@@ -57,7 +57,14 @@ final class StatusReader {
         Collections.unmodifiableMap(unsavedCounts),
         listUncountedChannels(engine),
         engine.protocol.getMessaging().isRetiring(),
-        List.copyOf(engine.protocol.getMessaging().listUnconfirmedLogs()));
+        listUnconfirmedChannels(engine));
+  }
+
+  private static List<ChannelId> listUnconfirmedChannels(NodeEngine engine) {
+    Set<ChannelId> channels =
+        new LinkedHashSet<>(engine.protocol.getMessaging().listUnconfirmedLogs());
+    channels.addAll(engine.attachments.listUnconfirmedChannels());
+    return List.copyOf(channels);
   }
 
   /** The outbox of a read-only store may have unread posts in any channel. */

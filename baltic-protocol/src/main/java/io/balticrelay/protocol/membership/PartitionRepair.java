@@ -155,6 +155,9 @@ final class PartitionRepair {
   private final Consumer<ChannelId> completionListener;
   private final List<DirectoryClient> directories = new ArrayList<>();
   private final Map<ChannelId, Discovery> discoveries = new LinkedHashMap<>();
+  private final HolderVisits holderVisits = new HolderVisits();
+  private List<ChannelId> archivedLogs = List.of();
+  private List<ChannelId> holderScopes = List.of();
   private Search.Archive archive = Search.Archive.NONE;
   private final Set<ChannelId> scarceArchives = new LinkedHashSet<>();
   private long nextProbeMillis;
@@ -197,8 +200,25 @@ final class PartitionRepair {
                     channel, unused -> new Discovery(self.getTimeMillis())));
   }
 
+  void setHolderScopes(Collection<ChannelId> scopes) {
+    holderScopes = List.copyOf(scopes);
+    setArchivedChannels(archivedLogs);
+  }
+
+  void visitHolders(ChannelId scope) {
+    if (activeView.hasAliveLink(Scopes.MEMBERSHIP)) {
+      int attemptCount = holderVisits.countAttempt(scope);
+      directories
+          .get(self.getRandom().nextInt(directories.size()))
+          .sendQueries(List.of(holderVisits.createQuery(scope, self.getId())), false, attemptCount);
+    }
+  }
+
   void setArchivedChannels(Collection<ChannelId> channels) {
-    List<ChannelId> sorted = new ArrayList<>(new TreeSet<>(channels));
+    archivedLogs = List.copyOf(channels);
+    Set<ChannelId> scopes = new TreeSet<>(channels);
+    scopes.addAll(holderScopes);
+    List<ChannelId> sorted = new ArrayList<>(scopes);
     if (!sorted.equals(archive.channels())) {
       renewArchive(sorted);
     }
@@ -633,6 +653,11 @@ final class PartitionRepair {
     }
 
     void onReply(SearchReply reply) {
+      for (Route route : holderVisits.takeRoutes(reply)) {
+        if (activeView.findLink(route.member().id()) == null) {
+          startLink(route, Offer.Purpose.HIGH_PRIORITY, () -> {});
+        }
+      }
       long nowMillis = self.getTimeMillis();
       long refreshMillis = nowMillis + REFRESH_BACKOFF.getDelayMillis(0, self.getRandom());
       long retryMillis = nowMillis + RETRY_BACKOFF.getDelayMillis(0, self.getRandom());

@@ -72,7 +72,14 @@ public enum Counter {
   REPLICAS_ACCEPTED,
   REPLICAS_REFUSED,
   REPLICAS_RETIRED,
-  ARCHIVES_SERVED;
+  ARCHIVES_SERVED,
+
+  // Attachments.
+  ATTACHMENTS_SAVED,
+  ATTACHMENTS_DAMAGED,
+  ATTACHMENT_PINS_REFUSED,
+  ATTACHMENT_FETCHED_BYTES,
+  ATTACHMENT_SERVED_BYTES;
 
   /** Returns whether the value is a maximum, which has no rate, instead of a sum. */
   public boolean isGauge() {

@@ -58,5 +58,12 @@ public final class FrameTypes {
   public static final int FLOOR_REQUEST = 113;
   public static final int FLOOR_RESPONSE = 114;
 
+  public static final int ATTACHMENT_QUERY = 120;
+  public static final int ATTACHMENT_AVAILABILITY = 121;
+  public static final int BLOCK_REQUEST = 122;
+  public static final int BLOCK_RESPONSE = 123;
+  public static final int PIN_REQUEST = 124;
+  public static final int PIN_RESPONSE = 125;
+
   private FrameTypes() {}
 }

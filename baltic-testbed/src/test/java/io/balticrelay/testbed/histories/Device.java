@@ -26,6 +26,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -58,6 +59,7 @@ final class Device {
   boolean isDisconnected;
   long deviceStreamLostMillis = -1;
   Predicate<Path> isUnreadable = path -> false;
+  Consumer<NodeBuilder> settings = builder -> {};
 
   /** Whether calls may fail because of an injected fault of the disk. */
   boolean hasDiskFault;
@@ -151,6 +153,7 @@ final class Device {
         builder.addContact(contact.host.getInitialAddress());
       }
     }
+    settings.accept(builder);
     virtualNode =
         new VirtualNode(
             builder,

@@ -19,7 +19,7 @@ public final class LimitedExecutor implements Executor {
     @Nullable Runnable run();
   }
 
-  LimitedExecutor(Executor delegate, int maxWorkerCount) {
+  public LimitedExecutor(Executor delegate, int maxWorkerCount) {
     this.delegate = delegate;
     this.maxWorkerCount = maxWorkerCount;
   }

@@ -1,0 +1,91 @@
+package io.balticrelay.cli;
+
+import static io.balticrelay.cli.ProcessFleet.CHANNEL;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.balticrelay.cli.ProcessFleet.Node;
+import io.balticrelay.cli.ProcessFleet.Result;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The attachment commands on real processes. */
+class AttachmentIT {
+  @Test
+  void readerGetsAFileAfterItsAuthorIsKilled(@TempDir Path directory) throws Exception {
+    byte[] content = new byte[5_000_000];
+    new Random(1).nextBytes(content);
+    Files.write(directory.resolve("drawing"), content);
+    try (ProcessFleet fleet = new ProcessFleet(directory)) {
+      Node contact = fleet.startCrew();
+      Node author = fleet.startFollower("author", contact);
+
+      String reference =
+          fleet.runSuccessfully(
+              "attachment", "put", "--data", "author", CHANNEL, "drawing", "--timeout-ms", "60000");
+
+      assertThat(fleet.runSuccessfully("attachment", "status", "--data", "author", reference))
+          .endsWith(", saved");
+      author.process().destroyForcibly().waitFor();
+      fleet.startFollower("reader", contact);
+      fleet.runSuccessfully("attachment", "get", "--data", "reader", reference, "copy");
+      assertThat(Files.mismatch(directory.resolve("copy"), directory.resolve("drawing")))
+          .isEqualTo(-1);
+      assertThat(
+              fleet
+                  .runCommand("attachment", "get", "--data", "reader", reference, "copy")
+                  .exitCode())
+          .isEqualTo(2);
+    }
+  }
+
+  @Test
+  void offlinePutPrintsItsReferenceAndBlocksARetirement(@TempDir Path directory) throws Exception {
+    try (ProcessFleet fleet = new ProcessFleet(directory)) {
+      fleet.startNode("phone", "--offline", "--follow", CHANNEL);
+
+      Result put =
+          fleet.runWithInput(
+              "note".getBytes(StandardCharsets.UTF_8),
+              "attachment",
+              "put",
+              "--data",
+              "phone",
+              CHANNEL,
+              "--timeout-ms",
+              "0");
+
+      String reference = put.output().strip();
+      assertThat(put.exitCode()).isEqualTo(1);
+      assertThat(fleet.runSuccessfully("attachment", "get", "--data", "phone", reference))
+          .isEqualTo("note");
+      assertThat(fleet.runSuccessfully("status", "--data", "phone"))
+          .contains("attachments: 1 unsaved");
+      Result retirement = fleet.runCommand("retire", "--data", "phone", "--timeout-s", "0");
+      assertThat(retirement.exitCode()).isEqualTo(1);
+      assertThat(retirement.error()).contains("1 own attachments are not yet saved");
+
+      fleet.runSuccessfully("attachment", "delete", "--data", "phone", reference);
+
+      assertThat(
+              fleet
+                  .runCommand(
+                      "attachment",
+                      "get",
+                      "--data",
+                      "phone",
+                      reference,
+                      "copy",
+                      "--timeout-ms",
+                      "1")
+                  .exitCode())
+          .isEqualTo(1);
+      assertThat(directory).isDirectoryNotContaining("glob:**/{copy,*.tmp}");
+      assertThat(fleet.runCommand("attachment", "get", "--data", "phone", "ba1x").exitCode())
+          .isEqualTo(2);
+    }
+  }
+}

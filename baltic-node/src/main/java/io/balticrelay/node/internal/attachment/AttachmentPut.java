@@ -1,0 +1,147 @@
+package io.balticrelay.node.internal.attachment;
+
+import io.balticrelay.node.BalticException;
+import io.balticrelay.node.attachment.ProgressListener;
+import io.balticrelay.protocol.attachment.AttachmentId;
+import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.port.StoreException;
+import io.balticrelay.store.attachment.AttachmentWriter;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.util.Objects;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Encrypts one content into the store, a chunk at a time. Its steps run one after another. */
+@SuppressWarnings("FutureReturnValueIgnored") // The callbacks handle both outcomes.
+final class AttachmentPut {
+  /** How much of the cache is evicted at a time if the disk is full. */
+  private static final long EVICTION_BYTES = 16 << 20;
+
+  private final AttachmentHost host;
+  private final ChannelId channel;
+  private final InputStream content;
+  private final long totalBytes;
+  private final ProgressListener listener;
+  private final byte[] key;
+  private final byte[] plaintext = new byte[AttachmentId.CHUNK_BYTES];
+  private final CompletableFuture<String> result = new CompletableFuture<>();
+  private @Nullable AttachmentWriter writer;
+
+  /** The chunk that has been read and is not written yet. */
+  private @Nullable ByteBuffer pendingChunk;
+
+  private int chunkCount;
+  private long readBytes;
+  private boolean isAtEnd;
+
+  /** Takes a {@code totalBytes} of -1 if the length of {@code content} is unknown. */
+  AttachmentPut(
+      AttachmentHost host,
+      ChannelId channel,
+      InputStream content,
+      long totalBytes,
+      ProgressListener listener) {
+    this.host = host;
+    this.channel = channel;
+    this.content = content;
+    this.totalBytes = totalBytes;
+    this.listener = listener;
+    key = AttachmentReference.generateKey(host.services.random());
+  }
+
+  /** Returns the reference. Cancelling the future ends the put at its next chunk. */
+  CompletableFuture<String> startPut() {
+    // A start of the service deletes temporary files, so it must precede the first write.
+    host.<Void>submitCall((service, promise) -> promise.setResult(null))
+        .whenComplete((unused, failure) -> continueUnlessFailed(failure));
+    return result;
+  }
+
+  private void continueUnlessFailed(@Nullable Throwable failure) {
+    host.applicationExecutor.execute(failure == null ? this::writeChunks : () -> failPut(failure));
+  }
+
+  private void writeChunks() {
+    try {
+      checkSize(totalBytes);
+      if (writer == null) {
+        writer = host.store.createWriter();
+      }
+      while (pendingChunk != null || readChunk()) {
+        writer.appendChunk(Objects.requireNonNull(pendingChunk));
+        pendingChunk = null;
+        listener.onProgress(readBytes, totalBytes);
+      }
+      registerAttachment(writer.finishAttachment(channel));
+    } catch (StoreException e) {
+      if (e.isDiskFull() && pendingChunk != null) {
+        host.<Boolean>submitCall(
+                (service, promise) -> service.freeSpace(EVICTION_BYTES, promise::setResult))
+            .whenComplete(
+                (hasEvicted, failure) ->
+                    continueUnlessFailed(failure == null && !hasEvicted ? e : failure));
+      } else {
+        failPut(e);
+      }
+    } catch (IOException | RuntimeException e) {
+      failPut(e);
+    }
+  }
+
+  /** Returns false at the end of the content. Empty content has one empty chunk. */
+  private boolean readChunk() throws IOException {
+    int byteCount = 0;
+    while (!isAtEnd && byteCount < plaintext.length) {
+      int readCount = content.read(plaintext, byteCount, plaintext.length - byteCount);
+      isAtEnd = readCount < 0;
+      byteCount += Math.max(0, readCount);
+    }
+    if (result.isDone()) {
+      throw new CancellationException();
+    } else if (byteCount == 0 && chunkCount > 0) {
+      return false;
+    }
+    readBytes += byteCount;
+    checkSize(readBytes);
+    pendingChunk = AttachmentReference.encryptChunk(key, chunkCount++, plaintext, byteCount);
+    return true;
+  }
+
+  private static void checkSize(long byteCount) {
+    if (byteCount > AttachmentId.MAX_BYTES) {
+      throw new BalticException(
+          BalticException.Reason.PAYLOAD_TOO_LARGE,
+          "an attachment must have at most "
+              + AttachmentId.MAX_BYTES
+              + " bytes, got "
+              + byteCount
+              + " or more");
+    }
+  }
+
+  private void registerAttachment(AttachmentId id) {
+    host.<Void>submitCall(
+            (service, promise) -> {
+              service.addOwnAttachment(id);
+              if (!result.complete(new AttachmentReference(id, key).formatReference())) {
+                service.deleteAttachment(id, () -> {}, failure -> {});
+              }
+              promise.setResult(null);
+            })
+        .exceptionally(
+            failure -> {
+              result.completeExceptionally(failure);
+              return null;
+            });
+  }
+
+  private void failPut(Throwable failure) {
+    if (writer != null) {
+      writer.close();
+    }
+    result.completeExceptionally(failure);
+  }
+}

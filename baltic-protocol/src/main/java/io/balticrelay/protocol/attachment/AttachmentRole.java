@@ -1,0 +1,17 @@
+package io.balticrelay.protocol.attachment;
+
+/** Why a device stores an attachment, in ascending order. A role never falls. */
+public enum AttachmentRole {
+  /** In the cache, and possibly incomplete. */
+  PARTIAL,
+  CACHED,
+  /** Put by this device. */
+  OWN,
+  /** This device has signed a receipt, or may have. */
+  PINNED;
+
+  /** Returns whether the attachment is synced, and never evicted. */
+  public boolean isDurable() {
+    return compareTo(OWN) >= 0;
+  }
+}

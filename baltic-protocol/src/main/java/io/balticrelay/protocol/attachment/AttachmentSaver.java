@@ -1,0 +1,233 @@
+package io.balticrelay.protocol.attachment;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.balticrelay.protocol.channel.Link;
+import io.balticrelay.protocol.channel.NodeContext;
+import io.balticrelay.protocol.context.Timer;
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.link.Backoff;
+import io.balticrelay.protocol.message.SetSummary;
+import io.balticrelay.protocol.port.Counter;
+import io.balticrelay.protocol.wire.schema.AttachmentSchema;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds three holders for each own attachment, again after a holder's revocation, and for every
+ * durable attachment of a retiring device. An own attachment without a record of its holders is
+ * unsaved, so the loss of that record costs only requests.
+ */
+final class AttachmentSaver {
+  private static final String KEY_PREFIX = "attachment/";
+
+  /** More at a time would only share the uplink, and each be saved later. */
+  private static final int MAX_ACTIVE_COUNT = 4;
+
+  /** The placements without a delegate that one pass tries, in rotation. */
+  private static final int MAX_ATTEMPT_COUNT = 16;
+
+  private static final int POLL_MILLIS = 1_000;
+  private static final Backoff LINK_BACKOFF = new Backoff(1_000, 60_000);
+
+  private final NodeContext context;
+  private final AttachmentTable table;
+  private final BiConsumer<AttachmentId, List<MemberId>> savedListener;
+  private final Map<AttachmentId, Placement> activePlacements = new LinkedHashMap<>();
+  private final Map<AttachmentId, Placement> waitingPlacements = new LinkedHashMap<>();
+
+  /** The unrevoked holders of each own attachment. */
+  private final Map<AttachmentId, List<MemberId>> holdersByOwnId = new LinkedHashMap<>();
+
+  /** The attachments that three members have confirmed since this device began to retire. */
+  private final Set<AttachmentId> handedOverIds = new HashSet<>();
+
+  private final Timer timer;
+  private @Nullable SetSummary checkedRevocations;
+  private boolean wasRetiring;
+  private long nextLinkRequestMillis;
+  private int linkRequestCount;
+
+  AttachmentSaver(
+      NodeContext context,
+      AttachmentTable table,
+      BiConsumer<AttachmentId, List<MemberId>> savedListener) {
+    this.context = context;
+    this.table = table;
+    this.savedListener = savedListener;
+    timer = context.createTimer(this::updatePlacements);
+    for (AttachmentId id : table.getDurableIds()) {
+      List<MemberId> holders = readHolders(id);
+      if (!holders.isEmpty() || table.findRole(id) == AttachmentRole.OWN) {
+        holdersByOwnId.put(id, holders);
+      }
+    }
+    checkHolders();
+  }
+
+  private List<MemberId> readHolders(AttachmentId id) {
+    byte[] record = context.getStore().readState(KEY_PREFIX + id);
+    try {
+      return record == null
+          ? List.of()
+          : AttachmentSchema.SavedRecord.parseFrom(record).getHoldersList().stream()
+              .map(MemberId::new)
+              .collect(Collectors.toList());
+    } catch (InvalidProtocolBufferException e) {
+      return List.of();
+    }
+  }
+
+  void addOwnAttachment(AttachmentId id) {
+    holdersByOwnId.put(id, List.of());
+    addPlacement(id);
+    updatePlacements();
+  }
+
+  void removeAttachment(AttachmentId id) {
+    activePlacements.remove(id);
+    waitingPlacements.remove(id);
+    if (holdersByOwnId.remove(id) != null) {
+      context.tryStoreOperation(() -> context.getStore().getState().removeValue(KEY_PREFIX + id));
+    }
+  }
+
+  /** Returns null for another member's attachment, and an empty list for an unsaved one. */
+  @Nullable List<MemberId> findHolders(AttachmentId id) {
+    return isUnsaved(id) ? List.of() : holdersByOwnId.get(id);
+  }
+
+  List<AttachmentId> listUnsaved() {
+    return holdersByOwnId.keySet().stream().filter(this::isUnsaved).collect(Collectors.toList());
+  }
+
+  boolean isUnsaved(AttachmentId id) {
+    List<MemberId> holders = holdersByOwnId.get(id);
+    return holders != null && holders.size() < Placement.HOLDER_COUNT;
+  }
+
+  /** Returns the durable attachments that no retirement has handed over. */
+  List<AttachmentId> listUnconfirmed() {
+    return table.getDurableIds().stream()
+        .filter(id -> !handedOverIds.contains(id))
+        .collect(Collectors.toList());
+  }
+
+  /** Starts what a new revocation or the retirement requires. Cheap if neither has changed. */
+  void checkHolders() {
+    SetSummary revocations = context.getOverlay().getDescriptor().revocations();
+    if (revocations.equals(checkedRevocations) && context.isRetiring() == wasRetiring) {
+      return;
+    }
+    checkedRevocations = revocations;
+    wasRetiring = context.isRetiring();
+    handedOverIds.clear();
+    holdersByOwnId.replaceAll(
+        (id, holders) ->
+            holders.stream()
+                .filter(holder -> !context.getOverlay().isRevoked(holder))
+                .collect(Collectors.toList()));
+    for (AttachmentId id : table.getDurableIds()) {
+      if (wasRetiring || isUnsaved(id)) {
+        addPlacement(id);
+      }
+    }
+  }
+
+  /** Hands over an attachment whose sync has ended after the retirement began. */
+  void onPinned(AttachmentId id) {
+    if (context.isRetiring()) {
+      addPlacement(id);
+    }
+  }
+
+  private void addPlacement(AttachmentId id) {
+    List<MemberId> holders = getKnownHolders(id);
+    int holderCount = Placement.HOLDER_COUNT - holders.size();
+    Placement placement = activePlacements.getOrDefault(id, waitingPlacements.get(id));
+    if (placement == null) {
+      waitingPlacements.put(id, new Placement(context, id, holderCount, holders));
+    } else {
+      placement.setTarget(holderCount, holders);
+    }
+    timer.scheduleWithin(0);
+  }
+
+  /** A retirement relies on no earlier receipt, since that holder may have lost its disk. */
+  private List<MemberId> getKnownHolders(AttachmentId id) {
+    return wasRetiring ? List.of() : holdersByOwnId.getOrDefault(id, List.of());
+  }
+
+  void onResponse(Link link, PinResponse response) {
+    Placement placement =
+        activePlacements.getOrDefault(response.id(), waitingPlacements.get(response.id()));
+    if (placement != null) {
+      placement.onResponse(link, response);
+      timer.scheduleWithin(0);
+    }
+  }
+
+  private void updatePlacements() {
+    checkHolders();
+    List.copyOf(activePlacements.keySet()).forEach(id -> updatePlacement(id, activePlacements));
+    AttachmentId stuckId = null;
+    for (int attemptCount = Math.min(MAX_ATTEMPT_COUNT, waitingPlacements.size());
+        attemptCount > 0
+            && activePlacements.size() < MAX_ACTIVE_COUNT
+            && !context.getLinks().isEmpty();
+        attemptCount--) {
+      AttachmentId id = waitingPlacements.keySet().iterator().next();
+      updatePlacement(id, waitingPlacements);
+      stuckId = waitingPlacements.containsKey(id) ? id : stuckId;
+    }
+    if (stuckId != null && context.getTimeMillis() >= nextLinkRequestMillis) {
+      nextLinkRequestMillis =
+          context.getTimeMillis()
+              + LINK_BACKOFF.getDelayMillis(++linkRequestCount, context.getRandom());
+      context.getOverlay().requestLink(stuckId.channel());
+      context.getOverlay().requestNonCarrier(stuckId.channel());
+    }
+    if (!activePlacements.isEmpty() || !waitingPlacements.isEmpty()) {
+      timer.scheduleWithin(POLL_MILLIS);
+    }
+  }
+
+  private void updatePlacement(AttachmentId id, Map<AttachmentId, Placement> placements) {
+    Placement placement = Objects.requireNonNull(placements.remove(id));
+    placement.updateDelegate();
+    if (!placement.isComplete()) {
+      (placement.hasDelegate() ? activePlacements : waitingPlacements).put(id, placement);
+      return;
+    }
+    linkRequestCount = 0;
+    if (wasRetiring) {
+      handedOverIds.add(id);
+    }
+    if (holdersByOwnId.containsKey(id)) {
+      List<MemberId> holders = new ArrayList<>(getKnownHolders(id));
+      placement.getReceipts().forEach(receipt -> holders.add(receipt.getHolderId()));
+      recordHolders(id, List.copyOf(holders));
+    }
+  }
+
+  /** The attachment is saved whether or not the record can be written. */
+  private void recordHolders(AttachmentId id, List<MemberId> holders) {
+    holdersByOwnId.put(id, holders);
+    AttachmentSchema.SavedRecord.Builder record = AttachmentSchema.SavedRecord.newBuilder();
+    holders.forEach(holder -> record.addHolders(holder.value()));
+    context.tryStoreOperation(
+        () -> {
+          context.getStore().writeState(KEY_PREFIX + id, record.build().toByteArray());
+          context.getStore().syncDeviceWrites(failure -> {});
+        });
+    context.incrementCounter(Counter.ATTACHMENTS_SAVED);
+    savedListener.accept(id, holders);
+  }
+}

@@ -1,0 +1,158 @@
+package io.balticrelay.protocol.attachment;
+
+import io.balticrelay.protocol.channel.NodeContext;
+import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.port.StoreException;
+import io.balticrelay.protocol.transfer.FrameHandlers;
+import io.balticrelay.protocol.transfer.TransferServices;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** A device's attachments. Not thread-safe. */
+public final class AttachmentService {
+  private final NodeContext context;
+  private final AttachmentStore store;
+  private final AttachmentTable table;
+  private final Downloads downloads;
+  private final BlockServer server;
+  private final PinDuties duties;
+  private final AttachmentSaver saver;
+
+  /**
+   * Resumes saving the stored attachments, and registers the handlers of their frames.
+   *
+   * @param savedListener takes each own attachment that is saved, and its holders
+   * @throws StoreException if the stored attachments cannot be listed. Nothing is registered then.
+   */
+  public AttachmentService(
+      TransferServices services,
+      AttachmentStore store,
+      AttachmentQuota quota,
+      BiConsumer<AttachmentId, List<MemberId>> savedListener) {
+    this.store = store;
+    context = services.context();
+    table = new AttachmentTable(context, store, quota);
+    downloads = new Downloads(context, services.transfers(), store, table, this::onDownloadChanged);
+    server = new BlockServer(context, services.servingQueues(), store, table, downloads);
+    saver = new AttachmentSaver(context, table, savedListener);
+    // An unsaved own attachment is known as such only by its role, which a pin would replace.
+    duties = new PinDuties(context, table, downloads, id -> !saver.isUnsaved(id), saver::onPinned);
+    table.trimCache(Set.of());
+
+    FrameHandlers handlers = services.frameHandlers();
+    handlers.register(AvailabilityQuery.class, server::onQuery);
+    handlers.register(BlockRequest.class, server::onRequest);
+    handlers.register(PinRequest.class, duties::onRequest);
+    handlers.register(
+        Availability.class,
+        (link, frame) -> useDownload(frame, download -> download.onAvailability(link, frame)));
+    handlers.register(
+        BlockResponse.class,
+        (link, frame) -> useDownload(frame, download -> download.onResponse(link, frame)));
+    handlers.register(
+        PinResponse.class,
+        (link, frame) -> {
+          duties.onResponse(link, frame);
+          saver.onResponse(link, frame);
+        });
+  }
+
+  private void useDownload(AttachmentFrame frame, Consumer<AttachmentDownload> action) {
+    AttachmentDownload download = downloads.findDownload(frame.id());
+    if (download != null) {
+      action.accept(download);
+    }
+  }
+
+  private void onDownloadChanged(AttachmentId id) {
+    server.onDownloadChanged(id);
+  }
+
+  /** Starts to save an attachment that the store has synced as {@link AttachmentRole#OWN}. */
+  public void addOwnAttachment(AttachmentId id) {
+    table.addAttachment(id, AttachmentRole.OWN);
+    saver.addOwnAttachment(id);
+  }
+
+  /** Call it after a revocation and at the start of a retirement. */
+  public void checkHolders() {
+    saver.checkHolders();
+  }
+
+  /** Returns null for another member's attachment, and an empty list for an unsaved one. */
+  public @Nullable List<MemberId> findHolders(AttachmentId id) {
+    saver.checkHolders();
+    return saver.findHolders(id);
+  }
+
+  /** Starts to fetch the chunks from {@code firstIndex} to before {@code endIndex}. */
+  public BlockReader openReader(AttachmentId id, int firstIndex, int endIndex, int timeoutMillis) {
+    return new BlockReader(id, firstIndex, endIndex, timeoutMillis, context, store, downloads);
+  }
+
+  /** Passes the number of content bytes that this device has to {@code callback}, now or later. */
+  public void countStoredBytes(AttachmentId id, LongConsumer callback) {
+    AttachmentDownload download = downloads.findDownload(id);
+    if (download != null && download.isScanned()) {
+      callback.accept(download.getStoredBytes());
+    } else if (table.findRole(id) == AttachmentRole.PARTIAL) {
+      store.scanBlocks(
+          id,
+          AttachmentStore.SpaceCheck.NONE,
+          chunks -> callback.accept(AttachmentDownload.countPlaintextBytes(id, chunks)),
+          failure -> callback.accept(0));
+    } else {
+      callback.accept(table.isComplete(id) ? id.size() : 0);
+    }
+  }
+
+  /** Returns whether this device holds {@code id} for others, or is about to. */
+  public boolean isHolder(AttachmentId id) {
+    return table.findRole(id) == AttachmentRole.PINNED || duties.hasDuty(id);
+  }
+
+  /** Deletes the local copy and fails its readers. Requires that this device is no holder. */
+  public void deleteAttachment(
+      AttachmentId id, Runnable onDeleted, Consumer<StoreException> onFailure) {
+    saver.removeAttachment(id);
+    table.deleteAttachment(id, onDeleted, onFailure);
+    downloads.failDemands(
+        id, new StoreException("the local copy of the attachment has been deleted", false, null));
+  }
+
+  /** Evicts cached attachments for {@code byteCount} bytes, and reports whether there were any. */
+  public void freeSpace(long byteCount, Consumer<Boolean> callback) {
+    boolean hasEvicted = downloads.freeSpace(byteCount);
+    store.awaitOperations(() -> callback.accept(hasEvicted));
+  }
+
+  /** Returns the number of own attachments that are not saved. */
+  public int countUnsaved() {
+    return saver.listUnsaved().size();
+  }
+
+  /**
+   * Returns the channels with an unsaved own attachment. During a retirement, returns those with an
+   * own or pinned one that three other members have not confirmed.
+   */
+  public Set<ChannelId> listUnconfirmedChannels() {
+    saver.checkHolders();
+    return (context.isRetiring() ? saver.listUnconfirmed() : saver.listUnsaved())
+        .stream().map(AttachmentId::channel).collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  public long getPinnedBytes() {
+    return table.getPinnedBytes();
+  }
+
+  public long getCacheBytes() {
+    return table.getCacheBytes();
+  }
+}

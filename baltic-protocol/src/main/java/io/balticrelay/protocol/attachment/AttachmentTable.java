@@ -1,0 +1,208 @@
+package io.balticrelay.protocol.attachment;
+
+import io.balticrelay.protocol.channel.NodeContext;
+import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.port.Counter;
+import io.balticrelay.protocol.port.StoreException;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The attachments that a device stores, their roles, and the quotas. */
+final class AttachmentTable {
+  /** Each attachment takes at least this part of a quota, which bounds the size of the table. */
+  private static final int MAX_ENTRY_COUNT = 65_536;
+
+  /** Above this, a larger quota also admits more attachments. */
+  private static final int MAX_MINIMUM_CHARGE_BYTES = 128 * 1024;
+
+  private final NodeContext context;
+  private final AttachmentStore store;
+  private final AttachmentQuota quota;
+  private final Map<AttachmentId, Entry> durableEntries = new LinkedHashMap<>();
+
+  /** The least recently used first. */
+  private final Map<AttachmentId, Entry> cachedEntries = new LinkedHashMap<>();
+
+  /** The number of durable attachments of each holder scope. */
+  private final Map<ChannelId, Integer> countsByScope = new TreeMap<>();
+
+  private long pinnedBytes;
+  private long cacheBytes;
+
+  /** A deletion ends an entry, so that a late callback cannot change its successor. */
+  private static final class Entry {
+    AttachmentRole role = AttachmentRole.PARTIAL;
+  }
+
+  /** Throws {@link StoreException} if the stored attachments cannot be listed. */
+  AttachmentTable(NodeContext context, AttachmentStore store, AttachmentQuota quota) {
+    this.context = context;
+    this.store = store;
+    this.quota = quota;
+    store.listAttachments().forEach(this::addAttachment);
+  }
+
+  /** Returns the scope under which the holders of a channel's attachments register as archives. */
+  static ChannelId getHolderScope(AttachmentId id) {
+    return id.channel().deriveScope(2);
+  }
+
+  /** Returns null if this device stores nothing of {@code id}. */
+  @Nullable AttachmentRole findRole(AttachmentId id) {
+    Entry entry = findEntry(id);
+    return entry == null ? null : entry.role;
+  }
+
+  private @Nullable Entry findEntry(AttachmentId id) {
+    return durableEntries.getOrDefault(id, cachedEntries.get(id));
+  }
+
+  boolean isDurable(AttachmentId id) {
+    return durableEntries.containsKey(id);
+  }
+
+  boolean isComplete(AttachmentId id) {
+    AttachmentRole role = findRole(id);
+    return role != null && role != AttachmentRole.PARTIAL;
+  }
+
+  Set<AttachmentId> getDurableIds() {
+    return durableEntries.keySet();
+  }
+
+  long getPinnedBytes() {
+    return pinnedBytes;
+  }
+
+  long getCacheBytes() {
+    return cacheBytes;
+  }
+
+  /** Adds an attachment that the store has, or is about to create, unless it is known. */
+  void addAttachment(AttachmentId id, AttachmentRole role) {
+    if (findEntry(id) == null) {
+      Entry entry = new Entry();
+      entry.role = role;
+      insertEntry(id, entry);
+    }
+  }
+
+  /** Moves a cached attachment to the end of the order of eviction. */
+  void recordUse(AttachmentId id) {
+    Entry entry = cachedEntries.remove(id);
+    if (entry != null) {
+      cachedEntries.put(id, entry);
+    }
+  }
+
+  /** Calls neither callback if the attachment is deleted meanwhile. */
+  void raiseRole(
+      AttachmentId id, AttachmentRole role, Runnable onRaised, Consumer<StoreException> onFailure) {
+    Entry entry = Objects.requireNonNull(findEntry(id));
+    store.raiseRole(
+        id,
+        role,
+        () -> {
+          if (entry.equals(findEntry(id))) {
+            if (role.compareTo(entry.role) > 0) {
+              removeEntry(id, entry);
+              entry.role = role;
+              insertEntry(id, entry);
+            }
+            onRaised.run();
+          }
+        },
+        failure -> {
+          if (entry.equals(findEntry(id))) {
+            onFailure.accept(failure);
+          }
+        });
+  }
+
+  void deleteAttachment(AttachmentId id, Runnable onDeleted, Consumer<StoreException> onFailure) {
+    Entry entry = findEntry(id);
+    if (entry != null) {
+      removeEntry(id, entry);
+    }
+    store.deleteAttachment(id, onDeleted, onFailure);
+  }
+
+  void deleteAttachment(AttachmentId id) {
+    deleteAttachment(id, () -> {}, failure -> context.incrementCounter(Counter.STORE_FAILURES));
+  }
+
+  /** Returns whether the quota admits all of {@code ids}, beside those that are pinned. */
+  boolean canPin(Set<AttachmentId> ids) {
+    return ids.stream()
+            .filter(id -> !isDurable(id))
+            .mapToLong(id -> getChargedBytes(id, quota.pinnedBytes()))
+            .sum()
+        <= Math.max(0, quota.pinnedBytes() - pinnedBytes);
+  }
+
+  /** Evicts the least recently used attachments outside {@code openIds}, down to the quota. */
+  void trimCache(Set<AttachmentId> openIds) {
+    evictAttachments(openIds, quota.cacheBytes());
+  }
+
+  /**
+   * Evicts about {@code byteCount} bytes. Returns false if nothing outside {@code openIds} is
+   * cached.
+   */
+  boolean freeSpace(Set<AttachmentId> openIds, long byteCount) {
+    return evictAttachments(openIds, cacheBytes - byteCount);
+  }
+
+  private boolean evictAttachments(Set<AttachmentId> openIds, long limitBytes) {
+    List<AttachmentId> evictedIds = new ArrayList<>();
+    long excessBytes = cacheBytes - limitBytes;
+    for (Iterator<AttachmentId> ids = cachedEntries.keySet().iterator();
+        excessBytes > 0 && ids.hasNext(); ) {
+      AttachmentId id = ids.next();
+      if (!openIds.contains(id)) {
+        evictedIds.add(id);
+        excessBytes -= getChargedBytes(id, quota.cacheBytes());
+      }
+    }
+    evictedIds.forEach(this::deleteAttachment);
+    return !evictedIds.isEmpty();
+  }
+
+  private static long getChargedBytes(AttachmentId id, long quotaBytes) {
+    return Math.max(
+        id.getTotalBytes(), Math.min(quotaBytes / MAX_ENTRY_COUNT, MAX_MINIMUM_CHARGE_BYTES));
+  }
+
+  private void insertEntry(AttachmentId id, Entry entry) {
+    (entry.role.isDurable() ? durableEntries : cachedEntries).put(id, entry);
+    countEntry(id, entry.role, 1);
+  }
+
+  private void removeEntry(AttachmentId id, Entry entry) {
+    (entry.role.isDurable() ? durableEntries : cachedEntries).remove(id);
+    countEntry(id, entry.role, -1);
+  }
+
+  private void countEntry(AttachmentId id, AttachmentRole role, int change) {
+    if (!role.isDurable()) {
+      cacheBytes += change * getChargedBytes(id, quota.cacheBytes());
+      return;
+    }
+    pinnedBytes +=
+        role == AttachmentRole.PINNED ? change * getChargedBytes(id, quota.pinnedBytes()) : 0;
+    int scopeCount = countsByScope.size();
+    countsByScope.merge(
+        getHolderScope(id), change, (count, added) -> count + added == 0 ? null : count + added);
+    if (countsByScope.size() != scopeCount) {
+      context.getOverlay().setHolderScopes(countsByScope.keySet());
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** The files of attachments, and their hash trees. */
+package io.balticrelay.store.attachment;

@@ -1,0 +1,198 @@
+package io.balticrelay.testbed.histories;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.balticrelay.node.BalticException.Reason;
+import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.testbed.workload.AccessLink;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** How attachments get their holders, and keep them. */
+class AttachmentSavingTest extends AttachmentFixture {
+  @Test
+  void savesWithOneUploadAndWithoutPlaintextOnAnyDisk() throws IOException {
+    startDevices(8);
+    byte[] content = "secret ".repeat(300_000).getBytes(StandardCharsets.UTF_8);
+    long initialBytes = author.host.getSentBytes();
+
+    String reference = putContent(content);
+    List<Device> holders = awaitHolders(reference);
+
+    assertThat(reference).matches("[A-Za-z0-9_-]{1,256}");
+    assertThat(holders).hasSize(3).doesNotHaveDuplicates().doesNotContain(author);
+    assertThat((double) (author.host.getSentBytes() - initialBytes))
+        .isLessThan(1.2 * content.length);
+    for (Device holder : holders) {
+      assertThat(listFiles(holder)).singleElement().asString().endsWith(".pinned");
+      assertThat(Files.readString(listFiles(holder).get(0), StandardCharsets.ISO_8859_1))
+          .doesNotContain("secret");
+      assertRefused(
+          () -> world.awaitResult(getAttachments(holder).deleteAttachment(reference)),
+          Reason.PINNED);
+    }
+  }
+
+  @Test
+  void savesOfflinePutAfterAKillAndRemembersTheHolders() throws IOException {
+    startDevices(6);
+    author.setDisconnected(true);
+    String reference = putContent(createContent(PHOTO_BYTES));
+    assertThat(world.awaitResult(getAttachments(author).getSummary()).unsavedCount()).isEqualTo(1);
+    assertThat(world.awaitResult(author.getNode().getStatus()).unconfirmedChannels())
+        .containsExactly(ChannelId.fromName(CHANNEL));
+
+    author.killProcess();
+    author.startProcess(false);
+    List<Device> holders = awaitHolders(reference);
+    world.runFor(1_000);
+    author.killProcess();
+    author.startProcess(true);
+
+    assertThat(getStatus(author, reference).holders()).map(world::getDevice).isEqualTo(holders);
+  }
+
+  @Test
+  void replacesHoldersThatDieDuringTheUpload() throws IOException {
+    startDevices(9);
+    String reference = putContent(createContent(4_000_000));
+    world.runFor(1_500);
+    List<Device> chain =
+        listBystanders(List.of()).stream()
+            .filter(device -> getStatus(device, reference).storedBytes() > 0)
+            .toList();
+    assertThat(chain).isNotEmpty();
+    assertThat(getStatus(author, reference).isSaved()).isFalse();
+
+    for (Device device : chain) {
+      device.killProcess();
+    }
+
+    assertThat(awaitHolders(reference)).hasSize(3).doesNotContainAnyElementsOf(chain);
+  }
+
+  @Test
+  void waitsWhileMeteredAndFullDevicesLeaveTooFewHolders() throws IOException {
+    startDevices(5, builder -> builder.setAttachmentQuota(2 * PHOTO_BYTES, 0));
+    Device metered = world.devices.get(3);
+    world.awaitResult(metered.getNode().setMetered(true));
+    String first = putContent(createContent(PHOTO_BYTES));
+    assertThat(awaitHolders(first)).doesNotContain(metered);
+
+    String second = putContent(createContent(PHOTO_BYTES));
+    String third = putContent(createContent(1_000));
+
+    assertThat(awaitHolders(third)).hasSize(3);
+    world.runFor(60_000);
+    assertThat(getStatus(author, second).isSaved()).isFalse();
+    assertThat(listFiles(metered)).isEmpty();
+    assertThat(listFiles(world.devices.get(4))).hasSize(2);
+  }
+
+  @Test
+  void countsNoHolderWhoseCopyIsDamaged() throws IOException {
+    startDevices(4);
+    String reference = putContent(createContent(PHOTO_BYTES));
+    List<Device> holders = awaitHolders(reference);
+    author.killProcess();
+    Files.delete(author.directory.resolve("store/state"));
+    damageChunk(author, 4);
+    for (Device holder : holders) {
+      damageChunk(holder, 4);
+    }
+
+    author.startProcess(false);
+    world.runFor(90_000);
+
+    assertThat(getStatus(author, reference).isSaved()).isFalse();
+    damageChunk(author, 4); // Restores the byte.
+    author.killProcess();
+    author.startProcess(false);
+    assertThat(awaitHolders(reference)).hasSize(3);
+  }
+
+  @Test
+  void replacesARevokedHolder() throws IOException {
+    startDevices(7);
+    String reference = putContent(createContent(PHOTO_BYTES));
+    Device revoked = awaitHolders(reference).get(0);
+
+    world.awaitResult(author.getNode().applyRevocation(world.authority.signRevocation(revoked.id)));
+    world.runFor(30_000);
+
+    long pinnedCount = 0;
+    for (Device device : listBystanders(List.of(revoked))) {
+      pinnedCount += listFiles(device).size();
+    }
+    assertThat(pinnedCount).isEqualTo(3);
+    assertThat(getStatus(author, reference).holders()).hasSize(3).doesNotContain(revoked.id);
+  }
+
+  @Test
+  void retirementHandsOverPinnedAttachments() throws IOException {
+    startDevices(8);
+    byte[] content = createContent(PHOTO_BYTES);
+    String reference = putContent(content);
+    List<Device> holders = awaitHolders(reference);
+    Device retiring = holders.get(0);
+    for (Device device : List.of(author, holders.get(1), holders.get(2))) {
+      device.killProcess();
+    }
+    retiring.setDisconnected(true);
+    world.awaitResult(retiring.getNode().startRetirement());
+    assertThat(world.awaitResult(retiring.getNode().getStatus()).unconfirmedChannels())
+        .isNotEmpty();
+
+    retiring.setDisconnected(false);
+    runUntil(
+        () -> world.awaitResult(retiring.getNode().getStatus()).unconfirmedChannels().isEmpty());
+    retiring.killProcess();
+
+    assertThat(listBystanders(holders))
+        .filteredOn(device -> getStatus(device, reference).storedBytes() == PHOTO_BYTES)
+        .hasSize(3);
+    assertThat(getContent(listBystanders(holders).get(0), reference)).isEqualTo(content);
+  }
+
+  @Test
+  void deletionCancelsAnUnsavedAttachment() throws IOException {
+    startDevices(5);
+    author.setDisconnected(true);
+    String reference = putContent(createContent(PHOTO_BYTES));
+    CompletableFuture<List<MemberId>> saved = getAttachments(author).awaitSaved(reference);
+
+    world.awaitResult(getAttachments(author).deleteAttachment(reference));
+    author.setDisconnected(false);
+    world.runFor(10_000);
+
+    assertRefused(() -> world.awaitResult(saved), Reason.UNKNOWN_ATTACHMENT);
+    for (Device device : world.devices) {
+      assertThat(listFiles(device)).isEmpty();
+    }
+  }
+
+  @Test
+  void savesTextBehindAPhotoOnASlowUplink() throws IOException {
+    startDevices(6);
+    for (Device device : world.devices) {
+      world.awaitResult(device.getNode().followChannel(CHANNEL));
+    }
+    author.host.setLink(new AccessLink(20, 1, 10, 0));
+    world.runFor(20_000);
+    String reference = putContent(createContent(3_000_000));
+
+    for (int postCount = 0; postCount < 10; postCount++) {
+      CompletableFuture<?> saved = author.getNode().postMessage(CHANNEL, new byte[100]).saved();
+      world.runFor(1_500);
+      assertThat(saved).isCompleted();
+    }
+
+    assertThat(getStatus(author, reference).isSaved()).isFalse();
+    assertThat(awaitHolders(reference)).hasSize(3);
+  }
+}

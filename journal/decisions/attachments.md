@@ -1,0 +1,42 @@
+# Attachments: self-verifying blocks, and holders in a chain
+
+**Problem.** A trial as a new user had to cut a 3 MB photo into 48 messages. Every follower downloaded it, the author's next alert waited 17 s in
+the device stream, and a 40 MB drawing filled the outbox. Saving large posts cost 2.2 to 3.9 uploads, since each holder fetched from the author.
+
+The rejected options were judged by reasoning unless they have a figure.
+
+## Verification
+
+| Option | For | Against |
+| --- | --- | --- |
+| A list of chunk hashes, fetched first | 0.1% overhead | One more round trip and a second kind of download. Its damage loses the whole copy. |
+| A range proof in each response | About 0.4% | Partial copies must store and track inner nodes. |
+| **Each chunk stored with its own path** | No state at all: a scan gives the set of intact blocks, after any crash. Damage stays local. | 0.4% at 300 KB, 1.2% at 100 MB |
+
+Chunks have 32 KiB. At 16 KiB the paths of 100 MB cost 2.5%, which leaves little room under the target of 90% of a link.
+
+The tree covers the ciphertext, so holders verify without the key. GCM is redundant for integrity, but turns a mistyped key into an error instead of wrong bytes.
+Every read verifies again, so a cached copy needs no sync and a file needs no checksum.
+
+The role is in the file's name, because promise 1 allows a holder to lose its other files. Only the list of an own attachment's holders is in `state`; without it the author asks again.
+
+## Saving with one upload
+
+| Option | Against |
+| --- | --- |
+| The author sends to three neighbors | Three uploads |
+| The author picks three, which fetch from one another | They are rarely linked, and each link needs a ticket. |
+| **A chain, in which each member picks the next** | Receipts pass through others, so they are signed. |
+
+`Placement` is the same class at the author, in the chain, after a revocation and in a retirement. All its state is soft: the requester repeats its request every 2 s.
+The timeout is 15 s for each holder that a delegate must supply, so the member next to a fault reacts before the author uploads again.
+
+## Finding a holder
+
+Holders register under one derived scope for each *channel*. One for each attachment would fill the directories' 131,072 entries and make the discovery of channels inconclusive.
+A reader does not carry that scope: only a component's root visits archives, and it may want another attachment. `HolderVisits` searches without carrying.
+
+## Costs
+
+- Every node lists `store/attachments` at its start, and loads the attachment classes.
+- A member's first pin in a channel changes its archive id, so the carriers of its archived logs visit it once more.
