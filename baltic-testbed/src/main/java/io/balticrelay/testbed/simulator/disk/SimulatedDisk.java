@@ -1,5 +1,6 @@
 package io.balticrelay.testbed.simulator.disk;
 
+import io.balticrelay.protocol.attachment.AttachmentId;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.FeedPosition;
@@ -19,6 +20,8 @@ public final class SimulatedDisk {
   final WriteCache writeCache = new WriteCache();
   final SimulatedOutbox outbox = new SimulatedOutbox(writeCache);
   final SimulatedState state = new SimulatedState(writeCache);
+  final Map<AttachmentId, SimulatedAttachmentStore.StoredAttachment> attachments =
+      new LinkedHashMap<>();
   private final Archive archive;
   private final MemberId owner;
   private final DeliveryListener listener;
