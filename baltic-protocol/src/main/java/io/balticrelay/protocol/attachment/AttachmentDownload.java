@@ -56,13 +56,14 @@ final class AttachmentDownload extends Transfer {
       NodeContext context,
       TransferScheduler transfers,
       AttachmentStore store,
+      HolderRoutes routes,
       Listener listener) {
     this.id = id;
     this.context = context;
     this.transfers = transfers;
     this.store = store;
     this.listener = listener;
-    sources = new SourceSet(context, id);
+    sources = new SourceSet(context, routes, id);
     storedChunks.set(0, isComplete ? id.getChunkCount() : 0);
     transfers.addTransfer(this);
   }
@@ -115,7 +116,11 @@ final class AttachmentDownload extends Transfer {
     dueChunks.clear();
     store.scanBlocks(
         id,
-        demands.stream().allMatch(demand -> demand.getUpstream() != null)
+        demands.stream()
+                .allMatch(
+                    demand ->
+                        demand.getPurpose() == Demand.Purpose.PIN
+                            || demand.getPurpose() == Demand.Purpose.PROXY)
             ? AttachmentStore.SpaceCheck.HOLDER
             : AttachmentStore.SpaceCheck.READER,
         intactChunks -> {

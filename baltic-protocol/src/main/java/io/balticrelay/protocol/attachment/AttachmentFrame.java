@@ -24,6 +24,7 @@ public interface AttachmentFrame extends Frame {
           BlockResponse.readFrom(AttachmentId.readFrom(reader), reader);
       case FrameTypes.PIN_REQUEST -> PinRequest.readFrom(AttachmentId.readFrom(reader), reader);
       case FrameTypes.PIN_RESPONSE -> PinResponse.readFrom(AttachmentId.readFrom(reader), reader);
+      case FrameTypes.HOLDER_ROUTE -> HolderRoute.readFrom(AttachmentId.readFrom(reader), reader);
       default -> UnknownFrame.readFrom(type, reader);
     };
   }

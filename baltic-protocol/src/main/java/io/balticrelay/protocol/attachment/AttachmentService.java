@@ -1,5 +1,6 @@
 package io.balticrelay.protocol.attachment;
 
+import io.balticrelay.protocol.channel.Link;
 import io.balticrelay.protocol.channel.NodeContext;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
@@ -20,7 +21,9 @@ public final class AttachmentService {
   private final NodeContext context;
   private final AttachmentStore store;
   private final AttachmentTable table;
+  private final HolderRoutes routes;
   private final Downloads downloads;
+  private final ProxyFetches proxies;
   private final BlockServer server;
   private final PinDuties duties;
   private final AttachmentSaver saver;
@@ -39,8 +42,11 @@ public final class AttachmentService {
     this.store = store;
     context = services.context();
     table = new AttachmentTable(context, store, quota);
-    downloads = new Downloads(context, services.transfers(), store, table, this::onDownloadChanged);
+    routes = new HolderRoutes(context, this::isSource);
+    downloads =
+        new Downloads(context, services.transfers(), store, table, routes, this::onDownloadChanged);
     server = new BlockServer(context, services.servingQueues(), store, table, downloads);
+    proxies = new ProxyFetches(context, table, routes, downloads, server);
     saver = new AttachmentSaver(context, table, savedListener);
     // An unsaved own attachment is known as such only by its role, which a pin would replace.
     duties = new PinDuties(context, table, downloads, id -> !saver.isUnsaved(id), saver::onPinned);
@@ -49,6 +55,7 @@ public final class AttachmentService {
     FrameHandlers handlers = services.frameHandlers();
     handlers.register(AvailabilityQuery.class, server::onQuery);
     handlers.register(BlockRequest.class, server::onRequest);
+    handlers.register(HolderRoute.class, this::onRoute);
     handlers.register(PinRequest.class, duties::onRequest);
     handlers.register(
         Availability.class,
@@ -73,6 +80,23 @@ public final class AttachmentService {
 
   private void onDownloadChanged(AttachmentId id) {
     server.onDownloadChanged(id);
+    routes.advertiseDistance(id);
+  }
+
+  /** The author is none, so that it uploads once. */
+  private boolean isSource(AttachmentId id) {
+    return (table.isComplete(id) && table.findRole(id) != AttachmentRole.OWN) || duties.hasDuty(id);
+  }
+
+  private void onRoute(Link link, HolderRoute route) {
+    switch (route.kind()) {
+      case QUERY -> routes.onQuery(link, route.id());
+      case FETCH -> proxies.onRequest(link, route.id(), route.distance());
+      case ADVERTISEMENT -> {
+        routes.onAdvertisement(link, route);
+        useDownload(route, AttachmentDownload::updateState);
+      }
+    }
   }
 
   /** Starts to save an attachment that the store has synced as {@link AttachmentRole#OWN}. */

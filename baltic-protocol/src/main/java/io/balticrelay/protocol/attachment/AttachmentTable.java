@@ -148,6 +148,11 @@ final class AttachmentTable {
         <= Math.max(0, quota.pinnedBytes() - pinnedBytes);
   }
 
+  /** Returns whether so many bytes leave half of the cache to this device's own readers. */
+  boolean canCache(long byteCount) {
+    return byteCount <= quota.cacheBytes() / 2;
+  }
+
   /** Evicts the least recently used attachments outside {@code openIds}, down to the quota. */
   void trimCache(Set<AttachmentId> openIds) {
     evictAttachments(openIds, quota.cacheBytes());

@@ -82,8 +82,8 @@ public final class BlockReader extends Demand {
   }
 
   @Override
-  boolean isRead() {
-    return true;
+  Purpose getPurpose() {
+    return Purpose.READ;
   }
 
   @Override

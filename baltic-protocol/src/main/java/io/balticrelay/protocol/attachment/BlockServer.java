@@ -75,7 +75,7 @@ final class BlockServer {
         chunkCount,
         download != null
             && chunkCount < id.getChunkCount()
-            && download.demands.stream().anyMatch(demand -> demand.getUpstream() != null),
+            && Demand.hasPurpose(download.demands, Demand.Purpose.PIN),
         table.findRole(id) == AttachmentRole.OWN
             || (context.isMetered() && !link.getNeighbor().isOnLan()));
   }

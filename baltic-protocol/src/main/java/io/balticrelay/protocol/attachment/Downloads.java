@@ -22,6 +22,7 @@ final class Downloads implements AttachmentDownload.Listener {
   private final TransferScheduler transfers;
   private final AttachmentStore store;
   private final AttachmentTable table;
+  private final HolderRoutes routes;
   private final Consumer<AttachmentId> changeListener;
   private final Map<AttachmentId, AttachmentDownload> downloads = new LinkedHashMap<>();
   private final Timer pollTimer;
@@ -32,11 +33,13 @@ final class Downloads implements AttachmentDownload.Listener {
       TransferScheduler transfers,
       AttachmentStore store,
       AttachmentTable table,
+      HolderRoutes routes,
       Consumer<AttachmentId> changeListener) {
     this.context = context;
     this.transfers = transfers;
     this.store = store;
     this.table = table;
+    this.routes = routes;
     this.changeListener = changeListener;
     pollTimer = context.createTimer(this::pollDownloads);
   }
@@ -53,10 +56,12 @@ final class Downloads implements AttachmentDownload.Listener {
         downloads.computeIfAbsent(
             id,
             unused ->
-                new AttachmentDownload(id, table.isComplete(id), context, transfers, store, this));
+                new AttachmentDownload(
+                    id, table.isComplete(id), context, transfers, store, routes, this));
     download.demands.add(demand);
     // A reader verifies each block that it reads, but a receipt needs all of them.
-    if (!download.isScanned() && !(demand.isRead() && table.isComplete(id))) {
+    if (!download.isScanned()
+        && !(demand.getPurpose() == Demand.Purpose.READ && table.isComplete(id))) {
       download.scanBlocks();
     }
     download.updateState();
@@ -105,7 +110,7 @@ final class Downloads implements AttachmentDownload.Listener {
     }
     context.incrementCounter(Counter.ATTACHMENTS_DAMAGED);
     if (table.isDurable(id)
-        && (download == null || download.demands.stream().noneMatch(Repair.class::isInstance))) {
+        && (download == null || !Demand.hasPurpose(download.demands, Demand.Purpose.REPAIR))) {
       download = addDemand(id, new Repair(id));
     }
     if (download == null) {
@@ -127,7 +132,11 @@ final class Downloads implements AttachmentDownload.Listener {
     }
     if (download.isVerified() && !table.isComplete(download.id)) {
       // After a failure the attachment stays partial, and the next reader scans it.
-      table.raiseRole(download.id, AttachmentRole.CACHED, () -> {}, failure -> {});
+      table.raiseRole(
+          download.id,
+          AttachmentRole.CACHED,
+          () -> changeListener.accept(download.id),
+          failure -> {});
     }
     changeListener.accept(download.id);
     List.copyOf(download.demands).forEach(demand -> demand.onProgress(download));
@@ -155,8 +164,8 @@ final class Downloads implements AttachmentDownload.Listener {
     for (AttachmentDownload download : downloads.values()) {
       if (download.hasDueChunks()) {
         download.updateState();
-        boolean isRead = download.demands.stream().anyMatch(Demand::isRead);
-        pollTimer.scheduleWithin(isRead ? POLL_MILLIS : REPAIR_POLL_MILLIS);
+        boolean isRepair = download.demands.stream().allMatch(Repair.class::isInstance);
+        pollTimer.scheduleWithin(isRepair ? REPAIR_POLL_MILLIS : POLL_MILLIS);
       }
     }
   }
@@ -168,6 +177,11 @@ final class Downloads implements AttachmentDownload.Listener {
     Repair(AttachmentId id) {
       super(0, id.getChunkCount());
       this.id = id;
+    }
+
+    @Override
+    Purpose getPurpose() {
+      return Purpose.REPAIR;
     }
 
     @Override

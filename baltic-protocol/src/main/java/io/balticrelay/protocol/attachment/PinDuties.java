@@ -138,6 +138,11 @@ final class PinDuties {
     }
 
     @Override
+    Purpose getPurpose() {
+      return Purpose.PIN;
+    }
+
+    @Override
     Link getUpstream() {
       return upstream;
     }

@@ -13,15 +13,18 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds and selects the sources of one download. It asks the neighbors, and if they lack a needed
- * chunk, has the membership link to the registered holders.
+ * Finds and selects the sources of one download, in three steps: the neighbors; a laptop that knows
+ * a {@linkplain HolderRoutes route} to a copy and fetches it; and links to the registered holders.
  *
  * <p>A holder asks only the member before it in the chain, and a reader prefers any other source to
  * the author, so that the author uploads once. Both rules end when the download stalls.
  */
 final class SourceSet {
-  /** The wait for the remaining answers, after which a fallback source or a search is used. */
-  private static final int ANSWER_TIMEOUT_MILLIS = 200;
+  /** The wait for the remaining neighbors' answers. */
+  private static final int ANSWER_TIMEOUT_MILLIS = 150;
+
+  /** The wait for a route, after which a fallback source and the directories are used. */
+  private static final int ROUTE_TIMEOUT_MILLIS = 600;
 
   private static final int READER_STALL_MILLIS = 3_000;
   private static final int HOLDER_STALL_MILLIS = 12_000;
@@ -33,9 +36,17 @@ final class SourceSet {
   private static final Backoff BACKGROUND_BACKOFF = new Backoff(1_000, 600_000);
 
   private final NodeContext context;
+  private final HolderRoutes routes;
   private final AttachmentId id;
   private final Map<Link, Source> sources = new LinkedHashMap<>();
+
+  /** The proxies that have not delivered since the last progress. */
+  private final Set<Link> failedProxies = new HashSet<>();
+
   private final long startMillis;
+  private @Nullable Link proxy;
+  private long proxyStartMillis;
+  private long nextProxyRequestMillis;
   private long progressMillis;
   private long nextSearchMillis;
   private int searchCount;
@@ -55,8 +66,9 @@ final class SourceSet {
     private boolean isUpstream;
   }
 
-  SourceSet(NodeContext context, AttachmentId id) {
+  SourceSet(NodeContext context, HolderRoutes routes, AttachmentId id) {
     this.context = context;
+    this.routes = routes;
     this.id = id;
     startMillis = context.getTimeMillis();
     progressMillis = startMillis;
@@ -82,6 +94,7 @@ final class SourceSet {
   void recordProgress() {
     progressMillis = context.getTimeMillis();
     searchCount = 0;
+    failedProxies.clear();
   }
 
   /** Returns the links that may get a request for one of {@code chunks} now. */
@@ -89,59 +102,94 @@ final class SourceSet {
     List<Link> links = new ArrayList<>();
     sources.forEach(
         (link, source) -> {
-          if (isAvailable(link, source)
-              && isPermitted(source)
-              && source.chunks.intersects(chunks)) {
+          if (source.retryMillis <= context.getTimeMillis()
+              && (!source.isFallback || source.isUpstream || usesFallbacks)
+              && source.chunks.intersects(chunks)
+              && Links.isAlive(context, link)) {
             links.add(link);
           }
         });
     return links;
   }
 
-  private boolean isAvailable(Link link, Source source) {
-    return source.retryMillis <= context.getTimeMillis() && Links.isAlive(context, link);
-  }
-
-  private boolean isPermitted(Source source) {
-    return !source.isFallback || source.isUpstream || usesFallbacks;
-  }
-
-  /** Queries and searches as needed for the {@code dueChunks} of {@code demands}. */
+  /** Takes the next step that the {@code dueChunks} of {@code demands} need. */
   void updateSources(BitSet dueChunks, List<Demand> demands) {
     long nowMillis = context.getTimeMillis();
-    boolean isRead = demands.stream().anyMatch(Demand::isRead);
+    boolean isRead = Demand.hasPurpose(demands, Demand.Purpose.READ);
+    boolean isAwaited = isRead || Demand.hasPurpose(demands, Demand.Purpose.PROXY);
     if (isRead && !wasRead) {
       searchCount = 0;
       nextSearchMillis = 0;
     }
     wasRead = isRead;
     boolean isStalled =
-        nowMillis - progressMillis >= (isRead ? READER_STALL_MILLIS : HOLDER_STALL_MILLIS);
-    Set<@Nullable Link> upstreams = new HashSet<>();
-    demands.forEach(demand -> upstreams.add(demand.getUpstream()));
-    boolean asksAll = isStalled || upstreams.contains(null);
-    sources.keySet().removeIf(link -> !Links.isOpen(context, link));
-    for (Link link : context.getLinks()) {
-      if ((asksAll || upstreams.contains(link))
-          && !sources.containsKey(link)
-          && !link.isLiveLaneFull()) {
-        sources.put(link, new Source());
-        link.sendFrame(new AvailabilityQuery(id));
-      }
+        nowMillis - progressMillis >= (isAwaited ? READER_STALL_MILLIS : HOLDER_STALL_MILLIS);
+    boolean asksAll =
+        isStalled || demands.stream().anyMatch(demand -> demand.getUpstream() == null);
+    queryNeighbors(demands, asksAll);
+    if (!asksAll) {
+      return;
     }
-    sources.forEach((link, source) -> source.isUpstream = upstreams.contains(link));
-
-    if (nowMillis - startMillis < ANSWER_TIMEOUT_MILLIS
+    boolean expectsRoute =
+        routes.queryNeighbors(id) && nowMillis - startMillis < ROUTE_TIMEOUT_MILLIS;
+    // A proxy was chosen for its route, and each wait would add up along the path.
+    if (isRead
+        && nowMillis - startMillis < ANSWER_TIMEOUT_MILLIS
         && !sources.values().stream().allMatch(source -> source.hasAnswered)) {
       return;
     }
-    boolean awaitsHolder =
-        !isStalled && sources.values().stream().anyMatch(source -> source.isPinning);
-    usesFallbacks |= isStalled || (!awaitsHolder && listLinks(dueChunks).isEmpty());
-    if (asksAll
-        && (isStalled || (!awaitsHolder && listLinks(dueChunks).isEmpty()))
-        && nowMillis >= nextSearchMillis) {
-      searchHolders(isRead ? READER_BACKOFF : BACKGROUND_BACKOFF);
+    boolean hasSource =
+        !listLinks(dueChunks).isEmpty()
+            || sources.values().stream().anyMatch(source -> source.isPinning);
+    if (proxy != null || !hasSource || isStalled) {
+      updateProxy(demands.stream().mapToInt(Demand::getDistanceLimit).min().orElse(0));
+    }
+    if (isStalled || !(hasSource || proxy != null || expectsRoute)) {
+      usesFallbacks = true;
+      // A proxy leaves the search to its client.
+      if ((isStalled || listLinks(dueChunks).isEmpty())
+          && nowMillis >= nextSearchMillis
+          && demands.stream().anyMatch(demand -> demand.getPurpose() != Demand.Purpose.PROXY)) {
+        searchHolders(isRead ? READER_BACKOFF : BACKGROUND_BACKOFF);
+      }
+    }
+  }
+
+  private void queryNeighbors(List<Demand> demands, boolean asksAll) {
+    sources.keySet().removeIf(link -> !Links.isOpen(context, link));
+    for (Link link : context.getLinks()) {
+      boolean isUpstream = demands.stream().anyMatch(demand -> link.equals(demand.getUpstream()));
+      if ((asksAll || isUpstream) && !sources.containsKey(link) && !link.isLiveLaneFull()) {
+        sources.put(link, new Source());
+        link.sendFrame(new AvailabilityQuery(id));
+      }
+      Source source = sources.get(link);
+      if (source != null) {
+        source.isUpstream = isUpstream;
+      }
+    }
+  }
+
+  /** Keeps the proxy while it has a route and the download progresses. */
+  private void updateProxy(int distanceLimit) {
+    long nowMillis = context.getTimeMillis();
+    if (proxy != null
+        && (!Links.isAlive(context, proxy)
+            || routes.getDistance(id, proxy) >= distanceLimit
+            || nowMillis - Math.max(proxyStartMillis, progressMillis) >= READER_STALL_MILLIS)) {
+      failedProxies.add(proxy);
+      proxy = null;
+    }
+    if (proxy == null) {
+      proxy = routes.findNextHop(id, distanceLimit, failedProxies);
+      proxyStartMillis = nowMillis;
+      nextProxyRequestMillis = nowMillis;
+    }
+    if (proxy != null && nowMillis >= nextProxyRequestMillis && !proxy.isLiveLaneFull()) {
+      nextProxyRequestMillis = nowMillis + ProxyFetches.REFRESH_MILLIS;
+      context.getOverlay().retainLink(proxy.getNeighbor());
+      proxy.sendFrame(
+          new HolderRoute(id, HolderRoute.Kind.FETCH, routes.getDistance(id, proxy) + 1));
     }
   }
 

@@ -64,6 +64,7 @@ public final class FrameTypes {
   public static final int BLOCK_RESPONSE = 123;
   public static final int PIN_REQUEST = 124;
   public static final int PIN_RESPONSE = 125;
+  public static final int HOLDER_ROUTE = 126;
 
   private FrameTypes() {}
 }
