@@ -4,10 +4,12 @@ import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.port.Candidate;
 import io.balticrelay.protocol.port.Connection;
 import io.balticrelay.protocol.port.EarlyHandshake;
+import io.balticrelay.protocol.port.MappingState;
 import io.balticrelay.protocol.port.Ticket;
 import io.balticrelay.protocol.port.Transport;
 import io.balticrelay.protocol.port.UplinkStatus;
 import io.balticrelay.protocol.wire.Frame;
+import io.balticrelay.transport.packet.BindingPacket;
 import io.balticrelay.transport.packet.ConnectionIds;
 import io.balticrelay.transport.packet.EchoPacket;
 import io.balticrelay.transport.packet.HandshakePacket;
@@ -22,6 +24,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -59,6 +62,7 @@ public abstract class PacedTransport implements Transport {
   final UplinkScheduler scheduler;
   final TcpPool tcpPool;
   final BirthdayPuncher puncher = new BirthdayPuncher(this);
+  final MappingTester mappingTester = new MappingTester(this);
   final UdpMonitor udpMonitor = new UdpMonitor(this);
   private final RelayTable relays;
 
@@ -107,6 +111,7 @@ public abstract class PacedTransport implements Transport {
   protected final void stopTransport() {
     isStopped = true;
     relays.closeRelays();
+    mappingTester.abandonTests();
     connections.getAll().forEach(PacedConnection::close);
     scheduler.runTurn();
   }
@@ -174,6 +179,13 @@ public abstract class PacedTransport implements Transport {
   }
 
   @Override
+  public final Connection dialSilentContact(List<Candidate> candidates) {
+    PacedConnection connection = (PacedConnection) dialContact(candidates);
+    connection.paths.isPeerSilent = true;
+    return connection;
+  }
+
+  @Override
   public final Connection dialFromFreshPort(InetSocketAddress address) {
     Network.Socket socket = network.openUdpSocket();
     PacedConnection connection =
@@ -190,7 +202,15 @@ public abstract class PacedTransport implements Transport {
     return connection;
   }
 
-  private long createSignalingId() {
+  @Override
+  public final void testMapping(
+      InetSocketAddress server, int idleMillis, Consumer<MappingState> resultListener) {
+    if (!isStopped) {
+      mappingTester.startTest(server, 1000L * idleMillis, resultListener);
+    }
+  }
+
+  final long createSignalingId() {
     return ConnectionIds.createSignalingId(security.generateRandomLong());
   }
 
@@ -264,6 +284,12 @@ public abstract class PacedTransport implements Transport {
         return;
       }
     } else if (packet instanceof EchoPacket) {
+      return;
+    } else if (packet instanceof BindingPacket binding
+        && !ConnectionIds.isLink(packet.receiverId())
+        && (ConnectionIds.isAcceptor(packet.receiverId())
+            || connections.getById(packet.receiverId()) == null)) {
+      mappingTester.onPacket(binding, socket, source);
       return;
     }
     dispatchPacket(packet, socket, source);

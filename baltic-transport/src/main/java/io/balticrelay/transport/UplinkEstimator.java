@@ -38,6 +38,11 @@ final class UplinkEstimator {
   /** Less traffic than this cannot explain a queue, which is then jitter or another program's. */
   private static final long MIN_LOAD_BYTES = 6 * Packet.BASE_BYTES;
 
+  /** Below this rate, a delay on relayed links is more likely the relay's than this uplink's. */
+  private static final long MIN_RELAYED_RATE = 25_000;
+
+  private static final int LOSS_SAMPLE_COUNT = 32;
+
   private static final long LIMIT_EXPIRY_MICROS = 1_000_000;
 
   /**
@@ -70,6 +75,7 @@ final class UplinkEstimator {
   private int limitedCount;
 
   private long queueMicros;
+  private double lossPercent;
   private UplinkStatus status = UplinkStatus.IDLE;
 
   private long drainStartMicros;
@@ -169,13 +175,23 @@ final class UplinkEstimator {
         new UplinkStatus(
             capacity,
             getAverageRate(RATE_SAMPLE_COUNT),
-            (int) Math.min(Integer.MAX_VALUE, waitMicros / 1000));
+            (int) Math.min(Integer.MAX_VALUE, waitMicros / 1000),
+            (int) lossPercent);
   }
 
   private Sample collectSample(long nowMicros) {
     Sample sample = new Sample();
     List<Long> delays = new ArrayList<>();
     List<Long> preferredDelays = new ArrayList<>();
+    int directCount = 0;
+    for (PacedConnection connection : connections) {
+      directCount +=
+          connection.isEstablished() && connection.usesUplink() && !connection.getPath().isRelayed()
+              ? 1
+              : 0;
+    }
+    lossPercent = directCount < REQUIRED_CONNECTION_COUNT ? 0 : lossPercent;
+    boolean ignoresRelayed = directCount > 1 || status.sendBytesPerSecond() < MIN_RELAYED_RATE;
     for (PacedConnection connection : connections) {
       ReliableSender sender = connection.sender;
       long deliveredBytes = sender.takeDeliveredBytes();
@@ -184,10 +200,18 @@ final class UplinkEstimator {
         continue;
       }
       sample.deliveredBytes += deliveredBytes;
+      if (directCount >= REQUIRED_CONNECTION_COUNT
+          && !connection.getPath().isRelayed()
+          && deliveredBytes + lostBytes > 0) {
+        lossPercent +=
+            (100.0 * lostBytes / (lostBytes + deliveredBytes) - lossPercent) / LOSS_SAMPLE_COUNT;
+      }
       RoundTripEstimator roundTrip = sender.getRoundTrip();
       boolean isMeasured = roundTrip.hasSampleSince(nowMicros - 2 * SAMPLE_MICROS);
       long freshMicros = roundTrip.takeMinOutboundQueueMicros();
-      if (isMeasured) {
+      // The queue of one relay delays all of its links.
+      boolean isIgnored = ignoresRelayed && connection.getPath().isRelayed();
+      if (isMeasured && !isIgnored) {
         sample.measuredCount++;
         sample.lossyCount += 8 * lostBytes > deliveredBytes ? 1 : 0;
         sample.lostBytes += lostBytes;
@@ -199,7 +223,7 @@ final class UplinkEstimator {
         if (rateLimit == 0 ? freshMicros != Long.MAX_VALUE : roundTrip.isCalibrated()) {
           preferredDelays.add(rateLimit == 0 ? freshMicros : roundTrip.getOutboundQueueMicros());
         }
-      } else if (sender.getInFlightBytes() == 0) {
+      } else if (!isIgnored && sender.getInFlightBytes() == 0) {
         sample.idleConnections.add(connection);
       }
       if (isMeasured || sender.getTimeoutCount() == 0) {

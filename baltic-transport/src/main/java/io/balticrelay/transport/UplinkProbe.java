@@ -83,7 +83,8 @@ final class UplinkProbe {
     return new UplinkStatus(
         Math.max(bytesPerSecond, 2 * provenBytesPerSecond),
         uplink.sendBytesPerSecond(),
-        uplink.queueMillis());
+        uplink.queueMillis(),
+        uplink.lossPercent());
   }
 
   /** Takes turns among the direct UDP paths to the nearest peers, which are rarely phones. */

@@ -20,6 +20,7 @@ class BirthdayPuncherTest {
 
   private static final class CountingLease implements MappingLease {
     int remainingCount;
+    int rejectedCount;
     boolean isReleased;
 
     CountingLease(int mappingCount) {
@@ -34,19 +35,27 @@ class BirthdayPuncherTest {
     }
 
     @Override
+    public void onNatFull(int mappingCount) {
+      rejectedCount += mappingCount;
+    }
+
+    @Override
     public void release() {
       isReleased = true;
     }
   }
 
   private final class CountingSocket implements Network.Socket {
-    CountingSocket() {
-      totalSocketCount++;
-      maxSocketCount = Math.max(maxSocketCount, ++openSocketCount);
-    }
+    private boolean isPunching;
 
     @Override
-    public void sendPacket(Packet packet, InetSocketAddress recipient) {}
+    public void sendPacket(Packet packet, InetSocketAddress recipient) {
+      if (packet instanceof PunchPacket && !isPunching) {
+        isPunching = true;
+        totalSocketCount++;
+        maxSocketCount = Math.max(maxSocketCount, ++openSocketCount);
+      }
+    }
 
     @Override
     public boolean isTcp() {
@@ -55,7 +64,7 @@ class BirthdayPuncherTest {
 
     @Override
     public void close() {
-      openSocketCount--;
+      openSocketCount -= isPunching ? 1 : 0;
     }
   }
 
@@ -89,9 +98,11 @@ class BirthdayPuncherTest {
 
     clock.runFor(99);
     assertThat(probedPorts).hasSize(160);
+    clock.runFor(700);
+    assertThat(probedPorts).as("the probes during the peer's stages").hasSize(448);
     clock.runFor(5000);
 
-    assertThat(probedPorts).hasSize(448).doesNotHaveDuplicates().allMatch(port -> port >= 1024);
+    assertThat(probedPorts).hasSize(2 * 448).doesNotHaveDuplicates().allMatch(port -> port >= 1024);
     assertThat(lease.isReleased).isTrue();
   }
 
@@ -134,8 +145,22 @@ class BirthdayPuncherTest {
     clock.runFor(5000);
 
     assertThat(totalSocketCount).isEqualTo(3 * 128);
-    assertThat(maxSocketCount).isEqualTo(128);
+    assertThat(maxSocketCount).as("the sockets during the peer's second round").isEqualTo(3 * 128);
     assertThat(openSocketCount).isZero();
+  }
+
+  /** No response reaches the new sockets here, as behind a full NAT. */
+  @Test
+  void keepsTheOnlyStageOfASmallLeaseOpenAndReportsAFullNat() {
+    CountingLease small = new CountingLease(100);
+    openRelayedLink().openPunchSockets(PEER_ADDRESS, small);
+
+    clock.runFor(4 * 280);
+    assertThat(openSocketCount).as("the sockets during the peer's second round").isEqualTo(96);
+    clock.runFor(5000);
+
+    assertThat(openSocketCount).isZero();
+    assertThat(small.rejectedCount).isEqualTo(96);
   }
 
   @Test

@@ -86,11 +86,14 @@ final class ContactService implements SessionTable.Listener {
     standbySessions.removeIf(other -> other.getRole() != Session.Role.SIGNALING);
     admittedSessions.removeIf(other -> other.getRole() != Session.Role.SIGNALING);
     boolean isPrivileged = join.purpose() == Join.Purpose.ENTER && join.refusalCount() > 0;
-    if (join.purpose() == Join.Purpose.STANDBY && standbySessions.size() >= MAX_STANDBY_COUNT) {
+    boolean isCongested = self.getCongestion().isUplinkCongested();
+    if (join.purpose() == Join.Purpose.STANDBY
+        && (standbySessions.size() >= MAX_STANDBY_COUNT || isCongested)) {
       refuseJoin(session, self.addFullJitter(ContactClient.STANDBY_MILLIS));
     } else if (session.getConnection().getPath().isTcp() && !self.getTransport().hasTcpCapacity()) {
       refuseJoin(session, self.addFullJitter(MAX_RETRY_MILLIS));
     } else if (admittedSessions.size() >= MAX_ADMITTED_COUNT
+        || (isCongested && join.purpose() == Join.Purpose.ENTER && !isPrivileged)
         || !joinLimiter.tryAcquire(self.getTimeMillis(), isPrivileged)) {
       refuseJoin(session, reserveRetryMillis());
     } else {
@@ -140,7 +143,9 @@ final class ContactService implements SessionTable.Listener {
                 || !session.isAlive()
                 || session.getPeer().equals(joiner.id()));
     Collections.shuffle(peers, self.getRandom());
-    peers.sort(Comparator.comparingInt(ContactService::getCandidateCost));
+    peers.sort(
+        Comparator.comparingInt(ContactService::getCandidateCost)
+            .thenComparingInt(session -> -session.requireDescriptor().estimateUplinkClass() / 3));
     int limit =
         Math.max(
             1,

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 public final class Session {
   private static final int REQUESTS_PER_SECOND = 100;
   private static final int FRAMES_PER_SECOND = 500;
+  private static final int MAX_RELAY_DELAY_MILLIS = 1000;
 
   /** What a connection may carry. */
   public enum Role {
@@ -80,6 +81,14 @@ public final class Session {
 
   public boolean isRelayed() {
     return connection.getPath().isRelayed();
+  }
+
+  /** Returns whether a relay has lately delayed or dropped this connection's urgent packets. */
+  public boolean isRelayOverloaded() {
+    return isRelayed()
+        && !self.getCongestion().isCongested()
+        && failureDetector.getDelayMillis()
+            > connection.getPathStatistics().minRoundTripMillis() + MAX_RELAY_DELAY_MILLIS;
   }
 
   /** Returns whether the connection stays on this device's local network. */

@@ -139,7 +139,12 @@ final class AccessControl {
     PeerDescriptor own = self.getDescriptor();
     sessions.publishDescriptor(
         new PeerDescriptor(
-            own.id(), own.deviceClass(), own.natType(), own.channels(), revocations.getSummary()));
+            own.id(),
+            own.deviceClass(),
+            own.natType(),
+            own.channels(),
+            revocations.getSummary(),
+            own.uplinkClass()));
     for (MemberId member : members) {
       listener.onMemberRevoked(member);
     }

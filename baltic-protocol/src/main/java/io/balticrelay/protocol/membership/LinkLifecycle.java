@@ -107,6 +107,8 @@ final class LinkLifecycle implements SessionTable.Listener, RevocationExchange.L
         listener.getDataPlane().onNeighborChanged(link);
       }
       listener.onViewChanged();
+    } else if (previous != null && previous.uplinkClass() != peer.uplinkClass()) {
+      activeView.recordChange(link);
     }
     access.getExchange().compareLink(link);
   }

@@ -17,16 +17,34 @@ import java.util.TreeSet;
  *
  * @param channels the channels that it follows or replicates, sorted
  * @param revocations the summary of the revocations that it has
+ * @param uplinkClass the binary logarithm of its uplink's capacity in Mbit/s, rounded up, or 0 if
+ *     that is unknown
  */
 public record PeerDescriptor(
     MemberId id,
     DeviceClass deviceClass,
     NatType natType,
     List<ChannelId> channels,
-    SetSummary revocations) {
+    SetSummary revocations,
+    int uplinkClass) {
   public static final int MAX_CHANNEL_COUNT = 1024;
 
+  /** A faster uplink is no better a source for one member. */
+  private static final int MAX_UPLINK_CLASS = 8;
+
+  private static final int TYPICAL_LAPTOP_CLASS = 5;
+  private static final int TYPICAL_PHONE_CLASS = 3;
+
   private static final SetSummary NO_REVOCATIONS = new SetSummary(0, 0);
+
+  public PeerDescriptor(
+      MemberId id,
+      DeviceClass deviceClass,
+      NatType natType,
+      List<ChannelId> channels,
+      SetSummary revocations) {
+    this(id, deviceClass, natType, channels, revocations, 0);
+  }
 
   /** Describes a member that has no revocation. */
   public PeerDescriptor(
@@ -52,7 +70,8 @@ public record PeerDescriptor(
                         fields.getChannels(), MAX_CHANNEL_COUNT, ChannelId::readFrom)))),
         revocationCount == 0
             ? NO_REVOCATIONS
-            : new SetSummary(revocationCount, fields.getRevocationHash()));
+            : new SetSummary(revocationCount, fields.getRevocationHash()),
+        Math.max(0, Math.min(MAX_UPLINK_CLASS, fields.getUplinkClass())));
   }
 
   public static List<PeerDescriptor> fromProtos(
@@ -73,16 +92,33 @@ public record PeerDescriptor(
         .setChannels(WireWriter.encodePacked(channels, ChannelId::writeTo))
         .setRevocationCount(revocations.count())
         .setRevocationHash(revocations.hash())
+        .setUplinkClass(uplinkClass)
         .build();
   }
 
   /** Returns this descriptor with only {@code subset}, where the other channels do not matter. */
   public PeerDescriptor withChannels(List<ChannelId> subset) {
-    return new PeerDescriptor(id, deviceClass, natType, subset, revocations);
+    return new PeerDescriptor(id, deviceClass, natType, subset, revocations, uplinkClass);
+  }
+
+  /** Returns the class of an uplink with a positive capacity. */
+  public static int classifyUplink(long bytesPerSecond) {
+    long megabits = bytesPerSecond / 125_000;
+    return Math.min(MAX_UPLINK_CLASS, Long.SIZE - Long.numberOfLeadingZeros(megabits | 1));
+  }
+
+  /** Returns the uplink's class, or a typical one if the member has not measured it. */
+  public int estimateUplinkClass() {
+    return uplinkClass > 0 ? uplinkClass : isLaptop() ? TYPICAL_LAPTOP_CLASS : TYPICAL_PHONE_CLASS;
+  }
+
+  public PeerDescriptor withUplinkClass(int value) {
+    return new PeerDescriptor(id, deviceClass, natType, channels, revocations, value);
   }
 
   public PeerDescriptor asSymmetric() {
-    return new PeerDescriptor(id, deviceClass, NatType.SYMMETRIC, channels, revocations);
+    return new PeerDescriptor(
+        id, deviceClass, NatType.SYMMETRIC, channels, revocations, uplinkClass);
   }
 
   public boolean carriesChannel(ChannelId channel) {

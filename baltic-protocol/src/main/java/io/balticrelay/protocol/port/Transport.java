@@ -4,6 +4,7 @@ import io.balticrelay.protocol.wire.Frame;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +34,14 @@ public interface Transport {
    */
   Connection dialContact(List<Candidate> candidates);
 
+  /**
+   * Like {@link #dialContact(List)}, but sends only a few small packets until the contact answers
+   * one, which then costs a round trip.
+   */
+  default Connection dialSilentContact(List<Candidate> candidates) {
+    return dialContact(candidates);
+  }
+
   /** Opens a signaling connection over UDP. */
   default Connection dialContact(InetSocketAddress address) {
     return dialContact(List.of(Candidate.createDirect(address)));
@@ -43,6 +52,13 @@ public interface Transport {
    * has state for that socket, so success proves that {@code address} accepts unsolicited packets.
    */
   Connection dialFromFreshPort(InetSocketAddress address);
+
+  /**
+   * Creates a NAT mapping towards the public member at {@code server}, leaves it idle for {@code
+   * idleMillis}, and reports once, on the protocol thread, whether the NAT has kept it.
+   */
+  default void testMapping(
+      InetSocketAddress server, int idleMillis, Consumer<MappingState> resultListener) {}
 
   /**
    * Punches towards the ticket's peer, and dials it or accepts one connection from it. Both ends

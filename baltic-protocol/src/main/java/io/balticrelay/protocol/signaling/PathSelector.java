@@ -187,6 +187,7 @@ public final class PathSelector {
     int minCost = Integer.MAX_VALUE;
     for (Session session : sessions.getAll()) {
       if (isPublicSession(session)
+          && !session.isPeerCongested()
           && !excluded.contains(session.getPeer())
           && !fullRelays.contains(session.getPeer())) {
         int cost =
@@ -201,17 +202,20 @@ public final class PathSelector {
       }
     }
     Session relay = self.pickRandom(best);
-    return relay == null ? null : allocateRelay(nonce, relay);
+    return relay == null ? null : sendRelayRequest(relay, new RelayRequest(nonce, true));
   }
 
   /** Asks the peer of {@code relay} to relay {@code nonce}. Returns null if it has just refused. */
   @Nullable Relay allocateRelay(long nonce, Session relay) {
-    if (fullRelays.contains(relay.getPeer())) {
-      return null;
-    }
+    return fullRelays.contains(relay.getPeer())
+        ? null
+        : sendRelayRequest(relay, new RelayRequest(nonce));
+  }
+
+  private Relay sendRelayRequest(Session relay, RelayRequest request) {
     // One relayed link is seldom the last.
-    relay.keepOpenUntil(self.getTimeMillis() + Offer.MAX_TIMEOUT_MILLIS);
-    relay.sendFrame(new RelayRequest(nonce));
+    relay.keepOpenUntil(self.getTimeMillis() + Offer.getMaxTimeoutMillis(relay));
+    relay.sendFrame(request);
     return new Relay(
         relay.getPeer(), isPublicSession(relay) ? getRelayAddresses(relay) : List.of());
   }
@@ -284,7 +288,6 @@ public final class PathSelector {
     }
     return (sharesFamily ? 0 : Short.MAX_VALUE)
         + (suspectedRelays.contains(relay.getPeer()) ? 2 : 0)
-        + (relay.isPeerCongested() ? 1 : 0)
         + linkCount;
   }
 

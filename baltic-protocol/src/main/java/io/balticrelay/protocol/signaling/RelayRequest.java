@@ -6,10 +6,19 @@ import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 import io.balticrelay.protocol.wire.schema.SignalingSchema;
 
-/** Asks a public member, or the broker of the ticket {@code nonce}, to forward its packets. */
-public record RelayRequest(long nonce) implements ControlFrame {
+/**
+ * Asks a public member, or the broker of the ticket {@code nonce}, to forward its packets.
+ *
+ * @param isOptional whether the ticket has a further choice, so that a congested relay may refuse
+ */
+public record RelayRequest(long nonce, boolean isOptional) implements ControlFrame {
+  public RelayRequest(long nonce) {
+    this(nonce, false);
+  }
+
   public static RelayRequest readFrom(WireReader reader) {
-    return new RelayRequest(reader.readProto(SignalingSchema.TicketReference.parser()).getNonce());
+    SignalingSchema.RelayRequest proto = reader.readProto(SignalingSchema.RelayRequest.parser());
+    return new RelayRequest(proto.getNonce(), proto.getIsOptional());
   }
 
   @Override
@@ -19,6 +28,10 @@ public record RelayRequest(long nonce) implements ControlFrame {
 
   @Override
   public void writeTo(WireWriter writer) {
-    writer.writeProto(SignalingSchema.TicketReference.newBuilder().setNonce(nonce).build());
+    writer.writeProto(
+        SignalingSchema.RelayRequest.newBuilder()
+            .setNonce(nonce)
+            .setIsOptional(isOptional)
+            .build());
   }
 }

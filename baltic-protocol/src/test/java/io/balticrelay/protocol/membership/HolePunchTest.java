@@ -11,8 +11,10 @@ import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.overlay.NatType;
 import io.balticrelay.protocol.port.MappingLease;
+import io.balticrelay.protocol.port.UplinkStatus;
 import io.balticrelay.protocol.signaling.PunchFrame;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +23,7 @@ import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -85,6 +88,87 @@ class HolePunchTest {
     assertThat(List.of(laptop, phone)).allMatch(end -> end.transport.startedPunches.size() == 1);
     runCatchUp(phone, 320);
     assertThat(List.of(laptop, phone)).allMatch(end -> end.transport.startedPunches.size() > 1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"30000, 31", "60000, 61", "120000, 121", "180000, 301"})
+  void chargesMappingsForTheirMeasuredLifetime(int lifetimeMillis, int expectedSeconds) {
+    network.addMembers(2, PUBLIC, LAPTOP);
+    TestMember laptop = addMember(CONE);
+    laptop.transport.mappingLifetimeMillis = lifetimeMillis;
+    TestMember idle = addMember(SYMMETRIC);
+    network.runFor(250_000);
+    idle.isRunning = false;
+    network.runFor(30_000);
+    TestMember first = addMember(SYMMETRIC);
+    runCatchUp(first, 1);
+    exhaustLease(laptop);
+    first.isRunning = false;
+
+    network.runFor(1000L * (expectedSeconds - 6));
+    TestMember early = addMember(SYMMETRIC);
+    runCatchUp(early, 1);
+    assertThat(early.transport.startedPunches).isEmpty();
+    early.isRunning = false;
+    network.runFor(4000);
+    TestMember late = addMember(SYMMETRIC);
+    runCatchUp(late, 1);
+
+    assertThat(late.transport.startedPunches).hasSize(1);
+  }
+
+  @Test
+  void punchesAnIdleLinkOnceBothNatsHaveShortLifetimes() {
+    network.addMembers(2, PUBLIC, LAPTOP);
+    TestMember laptop = addMember(CONE);
+    TestMember phone = addMember(SYMMETRIC);
+    laptop.transport.mappingLifetimeMillis = 30_000;
+    phone.transport.mappingLifetimeMillis = 30_000;
+
+    network.runFor(35_000);
+
+    assertThat(laptop.transport.startedPunches).hasSize(1);
+  }
+
+  @Test
+  void linksToAndPunchesTheFastestSourcesFirst() {
+    network.addMembers(2, PUBLIC, LAPTOP);
+    List<TestMember> laptops = network.addMembers(24, CONE, LAPTOP, "alpha");
+    laptops.forEach(laptop -> laptop.transport.uplinkStatus = new UplinkStatus(250_000, 0, 0));
+    network.runFor(20_000);
+    TestMember phone = addMember(SYMMETRIC);
+    network.runFor(120_000);
+    List<TestMember> fastLaptops =
+        laptops.stream()
+            .filter(laptop -> !phone.getPeers().contains(laptop.id))
+            .filter(laptop -> !Collections.disjoint(laptop.getPeers(), phone.getPeers()))
+            .limit(2)
+            .toList();
+    fastLaptops.forEach(
+        laptop -> laptop.transport.uplinkStatus = new UplinkStatus(12_500_000, 0, 0));
+    network.runFor(20_000);
+
+    phone.membership.requestSources(ALPHA, phone.getPeers().size() + 2);
+    network.runFor(1000);
+
+    assertThat(phone.getPeers()).contains(fastLaptops.get(0).id, fastLaptops.get(1).id);
+    assertThat(fastLaptops).allMatch(laptop -> laptop.transport.startedPunches.size() == 1);
+  }
+
+  @Test
+  void punchesOnlyForTheChannelWithTheLargestBacklog() {
+    network.addMembers(2, PUBLIC, LAPTOP);
+    TestMember major = network.addMember(CONE, LAPTOP, "alpha");
+    TestMember minor = network.addMember(CONE, LAPTOP, "beta");
+    TestMember phone = network.addMember(SYMMETRIC, PHONE, "alpha", "beta");
+    network.runFor(5000);
+
+    phone.membership.requestSources(ChannelId.fromName("beta"), 3);
+    phone.membership.requestSources(ALPHA, 12);
+    network.runFor(1000);
+
+    assertThat(major.transport.startedPunches).hasSize(1);
+    assertThat(minor.transport.startedPunches).isEmpty();
   }
 
   private void runCatchUp(TestMember member, int durationSeconds) {

@@ -6,10 +6,12 @@ import io.balticrelay.protocol.overlay.NatType;
 import io.balticrelay.protocol.port.Candidate;
 import io.balticrelay.protocol.port.Connection;
 import io.balticrelay.protocol.port.MappingLease;
+import io.balticrelay.protocol.port.MappingState;
 import io.balticrelay.protocol.port.PathStatistics;
 import io.balticrelay.protocol.port.StubConnection;
 import io.balticrelay.protocol.port.StubTransport;
 import io.balticrelay.protocol.port.Ticket;
+import io.balticrelay.protocol.port.UplinkStatus;
 import io.balticrelay.protocol.signaling.PunchFrame;
 import io.balticrelay.protocol.wire.Frame;
 import io.balticrelay.protocol.wire.Lane;
@@ -39,6 +41,11 @@ final class TestTransport implements StubTransport {
   boolean reportsTunnels;
 
   int socketPunchCount;
+
+  /** How long the NAT keeps an idle mapping. At 0, a test of a mapping never ends. */
+  int mappingLifetimeMillis;
+
+  UplinkStatus uplinkStatus = UplinkStatus.IDLE;
 
   /** The birthday punches that this process has started, and that the test is to run. */
   final List<StartedPunch> startedPunches = new ArrayList<>();
@@ -163,6 +170,24 @@ final class TestTransport implements StubTransport {
       relayedNonces.add(nonce);
     }
     return !isRelayFull;
+  }
+
+  @Override
+  public void testMapping(
+      InetSocketAddress server, int idleMillis, Consumer<MappingState> resultListener) {
+    network.schedule(
+        idleMillis,
+        () -> {
+          if (mappingLifetimeMillis > 0) {
+            resultListener.accept(
+                idleMillis < mappingLifetimeMillis ? MappingState.PRESENT : MappingState.ABSENT);
+          }
+        });
+  }
+
+  @Override
+  public UplinkStatus getUplinkStatus() {
+    return uplinkStatus;
   }
 
   @Override

@@ -76,6 +76,25 @@ class MappingBudgetTest {
   }
 
   @Test
+  void refundsWhatAFullNatHasRejectedAndKeepsBelowItsLimit() {
+    budget.setLifetimeMillis(31_000);
+    MappingLease lease = budget.tryLease(128, true);
+    for (int index = 0; index < 12; index++) {
+      lease.tryConsume(32);
+    }
+
+    lease.onNatFull(32);
+    lease.onNatFull(64);
+
+    assertThat(lease.tryConsume(32)).isFalse();
+    nowMillis += 31_000;
+    assertThat(budget.canAdd(256, true)).isTrue();
+    assertThat(budget.canAdd(257, true)).isFalse();
+    nowMillis += 600_000;
+    assertThat(budget.canAdd(896, true)).isTrue();
+  }
+
+  @Test
   void fitsANatOf1024Mappings() {
     assertThat(budget.canAdd(896, true)).isTrue();
     assertThat(budget.canAdd(897, true)).isFalse();

@@ -7,6 +7,7 @@ import io.balticrelay.protocol.port.Candidate;
 import io.balticrelay.protocol.port.Connection;
 import io.balticrelay.protocol.port.EarlyHandshake;
 import io.balticrelay.protocol.port.MappingLease;
+import io.balticrelay.protocol.port.MappingState;
 import io.balticrelay.protocol.port.PathStatistics;
 import io.balticrelay.protocol.port.Ticket;
 import io.balticrelay.protocol.port.Transport;
@@ -100,8 +101,19 @@ public final class TicketAuditor implements Transport {
   }
 
   @Override
+  public Connection dialSilentContact(List<Candidate> candidates) {
+    return registerConnection(transport.dialSilentContact(candidates), true);
+  }
+
+  @Override
   public Connection dialFromFreshPort(InetSocketAddress address) {
     return registerConnection(transport.dialFromFreshPort(address), true);
+  }
+
+  @Override
+  public void testMapping(
+      InetSocketAddress server, int idleMillis, Consumer<MappingState> resultListener) {
+    transport.testMapping(server, idleMillis, resultListener);
   }
 
   @Override

@@ -18,6 +18,7 @@ public final class PacketCodec {
   private static final int PUNCH_PADDING_BITS = 24;
   private static final byte ECHO_TYPE = 0x03;
   private static final byte TUNNEL_TYPE = 0x04;
+  private static final byte BINDING_TYPE = 0x05;
   private static final int LONG_HEADER_TYPE = 0xC0;
 
   /** "BLT5" in ASCII. */
@@ -38,6 +39,12 @@ public final class PacketCodec {
       return target
           .writeByte(PUNCH_TYPE)
           .writeLong(ConnectionIds.compressId(packet.receiverId()) << PUNCH_PADDING_BITS);
+    } else if (packet instanceof BindingPacket binding) {
+      return target
+          .writeByte(BINDING_TYPE)
+          .writeLong(ConnectionIds.compressId(packet.receiverId()) << PUNCH_PADDING_BITS)
+          .writeShort(binding.port())
+          .writeInt(binding.hostHash());
     } else if (packet instanceof TunnelPacket outer) {
       long idBits = ConnectionIds.compressId(packet.receiverId());
       target
@@ -101,6 +108,9 @@ public final class PacketCodec {
     } else if (type == TUNNEL_TYPE) {
       Packet content = decodePacket(source.skipBytes(TunnelPacket.HEADER_BYTES));
       return content == null ? null : new TunnelPacket(receiverId, content);
+    } else if (type == BINDING_TYPE && length == BindingPacket.BYTES) {
+      source.skipBytes(1 + Long.BYTES);
+      return new BindingPacket(receiverId, source.readUnsignedShort(), source.readInt());
     } else if (type >= 0) {
       return type == PUNCH_TYPE ? new PunchPacket(receiverId) : null;
     }
