@@ -167,15 +167,20 @@ final class BacklogEvidence {
       addSequence(end.author(), sequence);
       return;
     }
-    boolean isFirst = getMissingSequence(end.author()) == 0;
+    long knownSequence = getMissingSequence(end.author());
     if (addPosition(end)) {
+      boolean isSuccessor =
+          predecessor != null
+              && positionsByAuthor.getOrDefault(end.author(), List.of()).contains(predecessor);
       removePositions(end.author(), position -> position.equals(predecessor));
-      if (isFirst) {
+      if (knownSequence == 0) {
         witnesses.addFeed(end.author());
+      } else if (end.sequence() <= knownSequence && !isSuccessor) {
+        witnesses.addSideBranch(end);
       }
     }
     if (sender.getId().equals(end.author()) && isMissing(end)) {
-      witnesses.removeFeed(end.author());
+      witnesses.recordSaved(end.author());
     }
     witnesses.addWitness(end.author(), sender.getId());
   }
@@ -183,7 +188,7 @@ final class BacklogEvidence {
   /** Takes the proof that the feed of {@code author} was saved up to {@code sequence}. */
   void addSequence(MemberId author, long sequence) {
     if (addPosition(new FeedPosition(author, sequence, Hash.ZERO))) {
-      witnesses.removeFeed(author);
+      witnesses.recordSaved(author);
       removePositions(
           author,
           other -> other.sequence() < sequence && other.equals(omitHash(other, other.sequence())));
@@ -233,7 +238,7 @@ final class BacklogEvidence {
 
   /** Erases the evidence of unsaved messages that every known holder has lost. */
   void removeRetractedPositions() {
-    witnesses.takeRetractedAuthors().forEach(author -> removePositions(author, position -> true));
+    witnesses.removeRetracted(this::removePositions);
   }
 
   /** Erases all evidence, for an operator. */

@@ -4,15 +4,19 @@ import io.balticrelay.protocol.channel.Channel;
 import io.balticrelay.protocol.channel.ChannelPeer;
 import io.balticrelay.protocol.channel.StatusFrame;
 import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.message.FeedPosition;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The members that have held a feed's {@link BacklogEvidence}, while nothing shows that it was
@@ -41,6 +45,13 @@ final class EvidenceWitnesses {
 
   private static final class Entry {
     final Set<MemberId> witnesses = new TreeSet<>();
+
+    /**
+     * The only position that can be retracted, if the feed's other evidence is final. Such an entry
+     * is not stored, so a restart makes it final too.
+     */
+    @Nullable FeedPosition sideBranch;
+
     int offeredTickCount;
     long minRetractionMillis;
   }
@@ -61,8 +72,25 @@ final class EvidenceWitnesses {
     }
   }
 
+  /** Begins an entry for {@code head} alone, unless its feed has an entry. */
+  void addSideBranch(FeedPosition head) {
+    if (!entriesByAuthor.containsKey(head.author())) {
+      addFeed(head.author());
+      Optional.ofNullable(entriesByAuthor.get(head.author()))
+          .ifPresent(entry -> entry.sideBranch = head);
+    }
+  }
+
+  /** Takes a saved sequence number of {@code author}, which says nothing of a side branch. */
+  void recordSaved(MemberId author) {
+    Entry entry = entriesByAuthor.get(author);
+    if (entry != null && entry.sideBranch == null) {
+      removeFeed(author);
+    }
+  }
+
   /** Makes the evidence of {@code author} final. */
-  void removeFeed(MemberId author) {
+  private void removeFeed(MemberId author) {
     if (entriesByAuthor.remove(author) != null) {
       onChanged.run();
     }
@@ -102,10 +130,10 @@ final class EvidenceWitnesses {
     }
   }
 
-  /** Returns, once, the authors whose evidence all witnesses have retracted. */
-  List<MemberId> takeRetractedAuthors() {
+  /** Passes the evidence that all witnesses have retracted to {@code remover}, once. */
+  void removeRetracted(BiConsumer<MemberId, Predicate<FeedPosition>> remover) {
     if (entriesByAuthor.isEmpty()) {
-      return List.of();
+      return;
     }
     for (ChannelPeer peer : channel.getPeers()) {
       StatusFrame status = peer.getStatus();
@@ -120,10 +148,11 @@ final class EvidenceWitnesses {
         (author, entry) -> {
           if (entry.witnesses.isEmpty()) {
             authors.add(author);
+            remover.accept(
+                author, position -> entry.sideBranch == null || entry.sideBranch.equals(position));
           }
         });
     authors.forEach(this::removeFeed);
-    return authors;
   }
 
   /** Takes a {@code member} that has the same heads as the log. */
@@ -142,9 +171,11 @@ final class EvidenceWitnesses {
   void writeTo(WireWriter writer) {
     entriesByAuthor.forEach(
         (author, entry) -> {
-          author.writeTo(writer);
-          writer.writeVarint(entry.offeredTickCount);
-          writer.writeList(entry.witnesses, MemberId::writeTo);
+          if (entry.sideBranch == null) {
+            author.writeTo(writer);
+            writer.writeVarint(entry.offeredTickCount);
+            writer.writeList(entry.witnesses, MemberId::writeTo);
+          }
         });
   }
 

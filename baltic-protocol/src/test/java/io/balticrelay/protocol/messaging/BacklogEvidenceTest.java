@@ -91,6 +91,27 @@ class BacklogEvidenceTest {
   }
 
   @Test
+  void retractsLostSideBranchOfAFeedWithFinalEvidence() {
+    FakeDevice author = laptops.get(0);
+    FakeDevice holder = fleet.addFollower(DeviceClass.LAPTOP);
+    FakeFleet.storeRanges(laptops, fleet.extendFeed(author.authenticator, null, 5, 100));
+    FakeFleet.storeRanges(List.of(holder), fleet.extendFeed(author.authenticator, null, 5, 200));
+    phone.store.isDiskFull = true;
+    fleet.linkDevices(phone, laptops.get(1));
+    fleet.advanceTime(30_000);
+    fleet.linkDevices(phone, holder);
+    fleet.advanceTime(4_000);
+
+    holder.restartWithEmptyDisk();
+    holder.service.followChannel(CHANNEL);
+    phone.store.isDiskFull = false;
+    fleet.linkToAll(phone, fleet.devices);
+    fleet.advanceTime(30_000);
+
+    assertThat(phone.getStatus().syncState()).isEqualTo(SyncState.CURRENT);
+  }
+
+  @Test
   void staysBehindOnDamagedMessagesOfAnotherAuthor() {
     List<VerifiedRange> feed = fleet.createFeed(50, 100);
     FakeFleet.storeRanges(laptops, feed);
