@@ -162,6 +162,12 @@ public abstract class PacedTransport implements Transport {
     return uplinkProbe.addCapacity(uplink.getStatus(), network.getTimeMicros());
   }
 
+  /** Returns the last measured or probed capacity of the uplink, or 0, and takes no new sample. */
+  final long getUplinkCapacity() {
+    long capacity = uplink.getStatus().capacityBytesPerSecond();
+    return capacity > 0 ? capacity : uplinkProbe.getBytesPerSecond();
+  }
+
   @Override
   public final long probeUplink() {
     return uplinkProbe.updateEstimate(uplink.getStatus(), network.getTimeMicros());

@@ -39,6 +39,10 @@ final class UplinkProbe {
     this.stalls = stalls;
   }
 
+  long getBytesPerSecond() {
+    return bytesPerSecond;
+  }
+
   /** Sends the next train if it is due. Returns the bytes a second, or 0 while they are unknown. */
   long updateEstimate(UplinkStatus uplink, long nowMicros) {
     if (uplink.capacityBytesPerSecond() > 0) {

@@ -68,6 +68,10 @@ final class CongestionController {
   private final LossMonitor losses = new LossMonitor();
   private final FairShareLimit fairShare = new FairShareLimit();
   private State state = State.STARTUP;
+
+  /** The capacity of the own uplink, or 0 if that is unknown. */
+  long uplinkCapacity;
+
   private long windowBytes;
   private long pacingRate;
   private int sourceCount = 1;
@@ -245,7 +249,10 @@ final class CongestionController {
     if (state == State.STARTUP) {
       // Deviation: at a policer, the initial window would be lost again in each round trip.
       windowBytes = Math.max(MIN_WINDOW_BYTES, windowBytes - packet.byteCount);
-    } else if (hasQueue && !losses.isLossRandom() && minRoundTripMicros < LONG_PATH_MICROS) {
+    } else if (hasQueue
+        && !losses.isLossRandom()
+        && !isFillingUplink()
+        && minRoundTripMicros < LONG_PATH_MICROS) {
       // The limit grows once in a round trip, which is too slow for a satellite link.
       long usedBytes =
           packet.isApplicationLimited
@@ -264,6 +271,11 @@ final class CongestionController {
         startProbeDown(nowMicros);
       }
     }
+  }
+
+  /** The queue of a flow that has its whole uplink is there, where no download competes with it. */
+  private boolean isFillingUplink() {
+    return uplinkCapacity > 0 && 8 * getBandwidth() > 7 * uplinkCapacity;
   }
 
   private boolean isLossTooHigh(SentPacket packet) {
