@@ -18,7 +18,7 @@ record SharedServices(
     TransferScheduler transfers,
     ServingQueues servingQueues,
     FrameHandlers frameHandlers,
-    FetchServices fetchScheduler,
+    FetchServices fetchServices,
     RangeServer rangeServer,
     SendScheduler sendScheduler,
     Publisher publisher,

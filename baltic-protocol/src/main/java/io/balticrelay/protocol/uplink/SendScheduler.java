@@ -43,7 +43,10 @@ public final class SendScheduler {
    */
   private static final int STALL_TIMEOUT_MILLIS = 500;
 
-  static final int POLL_MILLIS = 5;
+  /** Four of the largest ranges need this long on an uplink of 0.2 Mbit/s. */
+  private static final int SATURATED_STALL_TIMEOUT_MILLIS = 20_000;
+
+  public static final int POLL_MILLIS = 5;
 
   /** The depth of both buckets. */
   static final int BURST_MILLIS = 50;
@@ -240,6 +243,22 @@ public final class SendScheduler {
   private boolean isStalled(ChannelPeer peer) {
     return peer.getLink().measureLiveQueueMillis(context.getTimeMillis()) >= STALL_TIMEOUT_MILLIS
         || peer.getLink().getNeighbor().isSuspected();
+  }
+
+  /**
+   * Returns whether a further push would wait behind others that {@code peer} is still receiving.
+   * It is false for a stalled link, unless this device's uplink explains the delay.
+   */
+  public boolean isBusy(ChannelPeer peer) {
+    UplinkStatus uplink = getUplink();
+    boolean isSaturated =
+        uplink.capacityBytesPerSecond() > 0
+            && 2 * uplink.sendBytesPerSecond() > uplink.capacityBytesPerSecond();
+    Link link = peer.getLink();
+    return (queues.containsKey(peer) || !link.isLiveLaneWritable() || isStalled(peer))
+        && !link.getNeighbor().isSuspected()
+        && link.measureLiveQueueMillis(context.getTimeMillis())
+            < (isSaturated ? SATURATED_STALL_TIMEOUT_MILLIS : TIMEOUT_MILLIS);
   }
 
   private void shedChildren() {
