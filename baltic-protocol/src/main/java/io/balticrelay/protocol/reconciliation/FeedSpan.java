@@ -8,20 +8,33 @@ import io.balticrelay.protocol.port.RangeQuery;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 
-/** The messages from {@code firstSequence} to {@code lastSequence} on the chain to {@code head}. */
-public record FeedSpan(FeedPosition head, long firstSequence, long lastSequence) {
+/**
+ * The messages from {@code firstSequence} to {@code lastSequence} on the chain to {@code head}. A
+ * response continues beyond them to the next signature that its sender has stored.
+ *
+ * @param isAligned whether another open request ends directly before this span. The response then
+ *     omits the messages that precede the first signature, since that request will bring them.
+ */
+public record FeedSpan(
+    FeedPosition head, long firstSequence, long lastSequence, boolean isAligned) {
+  public FeedSpan(FeedPosition head, long firstSequence, long lastSequence) {
+    this(head, firstSequence, lastSequence, false);
+  }
+
   static FeedSpan readFrom(WireReader reader) {
     FeedPosition head = FeedPosition.readFrom(reader);
     long lastSequence = head.sequence() - reader.readVarint();
-    long firstSequence = lastSequence - reader.readVarint();
-    WireReader.requireRange("firstSequence", firstSequence, 1, lastSequence);
-    return new FeedSpan(head, firstSequence, lastSequence);
+    long lengthField = reader.readVarint();
+    long firstSequence = lastSequence - (lengthField >>> 1);
+    boolean isAligned = (lengthField & 1) == 1;
+    WireReader.requireRange("firstSequence", firstSequence, isAligned ? 2 : 1, lastSequence);
+    return new FeedSpan(head, firstSequence, lastSequence, isAligned);
   }
 
   void writeTo(WireWriter writer) {
     head.writeTo(writer);
     writer.writeVarint(head.sequence() - lastSequence);
-    writer.writeVarint(lastSequence - firstSequence);
+    writer.writeVarint(2 * (lastSequence - firstSequence) + (isAligned ? 1 : 0));
   }
 
   /** Returns a span after {@code sequence}, on any branch that the receiver has. */

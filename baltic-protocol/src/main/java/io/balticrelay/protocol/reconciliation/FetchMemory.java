@@ -6,7 +6,7 @@ import java.util.Map;
 
 /** Bounds the memory that peers can make a device spend on missing messages, over all channels. */
 final class FetchMemory {
-  private static final int MAX_REORDER_BYTES = 8 * 1024 * 1024;
+  static final int MAX_REORDER_BYTES = 8 * 1024 * 1024;
 
   /** The offers that a peer may have in each channel, so that no channel starves another. */
   private static final int RESERVED_OFFER_COUNT = 256;

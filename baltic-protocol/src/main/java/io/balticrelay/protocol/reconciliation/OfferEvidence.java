@@ -78,7 +78,7 @@ final class OfferEvidence {
   }
 
   /** Records the due offers that no evidence covers. On a slow link they may have expired. */
-  private void recordOffers() {
+  private void recordOffers(boolean retainsHeads) {
     Map<MemberId, List<FeedPosition>> headsBySource = new LinkedHashMap<>();
     for (MissingFeed feed : missingFeeds.getFeeds()) {
       for (MissingFeed.AdvertisedHead offer : feed.offers) {
@@ -87,7 +87,8 @@ final class OfferEvidence {
         }
         if (feed.isOfferedByAnotherMember(offer)) {
           evidence.addHead(offer.peer, offer.head);
-        } else if (getVerifiedMillis(offer.peer) >= 0
+        } else if (retainsHeads
+            && getVerifiedMillis(offer.peer) >= 0
             && !missingFeeds
                 .getAnnouncer(offer.peer)
                 .hasRepeatedRetractions(context.getTimeMillis())
@@ -178,8 +179,9 @@ final class OfferEvidence {
     boolean hasBacklog =
         isFetching && !missingFeeds.isEmpty() && channel.getPriority() != FetchPriority.PAUSED;
     backlogTickCount = hasBacklog ? backlogTickCount + 1 : 0;
-    if (hasBacklog && backlogTickCount % RECORDING_TICK_COUNT == 0) {
-      recordOffers();
+    // From the second tick on, signed heads are fetched for the feeds that lack evidence.
+    if (hasBacklog && (backlogTickCount == 2 || backlogTickCount % RECORDING_TICK_COUNT == 0)) {
+      recordOffers(backlogTickCount > 2);
     }
     if (retainedHeadsBySource.isEmpty() || channel.isCaughtUp() || --remainingTickCount <= 0) {
       clearRetainedHeads();

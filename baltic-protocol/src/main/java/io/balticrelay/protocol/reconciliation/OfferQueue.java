@@ -65,7 +65,7 @@ final class OfferQueue {
   private static float getWeight(MissingFeed feed) {
     return feed.claims.isEmpty()
         ? feed.missingCount * feed.orderWeight
-        : feed.missingCount / (1f + feed.claims.size());
+        : feed.missingCount / (1f + feed.claims.size() + feed.reorderBuffer.size());
   }
 
   /** Feeds outside the backlog are ordered by age, so that none starves under overload. */

@@ -1,7 +1,7 @@
 package io.balticrelay.protocol.reconciliation;
 
 import io.balticrelay.protocol.channel.Channel;
-import io.balticrelay.protocol.transfer.DownlinkWindow;
+import io.balticrelay.protocol.transfer.DownloadBudget;
 
 /**
  * The number of sources for one channel's backlog. It starts in proportion to the backlog, and is
@@ -21,6 +21,9 @@ final class SourceTarget {
   /** A new source needs about this many round trips to deliver. */
   private static final int PERIOD_ROUND_COUNT = 8;
 
+  /** A smaller increase of the rate is noise. */
+  private static final double MIN_RATE_GAIN = 1.1;
+
   private static final int RETRY_PERIOD_COUNT = 3;
 
   /** A delay does not locate its queue: so many sources may all have saturated uplinks. */
@@ -36,7 +39,7 @@ final class SourceTarget {
   private static final int SLOW_BACKLOG_MILLIS = 2000;
 
   private final Download download;
-  private final DownlinkWindow window;
+  private final DownloadBudget budget;
   private long backlogStartMillis = Long.MAX_VALUE;
   private int sourceCount;
   private int periodCount;
@@ -46,9 +49,9 @@ final class SourceTarget {
   private long periodStartBytes;
   private double maxBytesPerMilli;
 
-  SourceTarget(Download download, DownlinkWindow window) {
+  SourceTarget(Download download, DownloadBudget budget) {
     this.download = download;
-    this.window = window;
+    this.budget = budget;
   }
 
   /** Returns whether relayed links serve the backlog like direct ones. */
@@ -63,7 +66,7 @@ final class SourceTarget {
     long nowMillis = channel.getContext().getTimeMillis();
     backlogStartMillis =
         channel.hasBacklog() ? Math.min(backlogStartMillis, nowMillis) : Long.MAX_VALUE;
-    if (nowMillis - SLOW_BACKLOG_MILLIS > backlogStartMillis) {
+    if (nowMillis - SLOW_BACKLOG_MILLIS > backlogStartMillis && !download.hasLanSource()) {
       channel.getContext().getOverlay().requestSources(channel.getId(), 0);
     }
     if (dueBytes > 0 && download.isSearchingUnmeteredSource()) {
@@ -102,9 +105,12 @@ final class SourceTarget {
     long initialCount = Math.max(MIN_DIRECT_COUNT, dueBytes / BACKLOG_BYTES_PER_INITIAL_SOURCE);
     int addedCount = probeRate(presentCount);
     // On an underused downlink, the sources that could not be had must not keep others away.
-    int baseCount = window.isUnderused() ? Math.max(sourceCount, presentCount) : presentCount;
+    int baseCount = budget.isUnderused() ? Math.max(sourceCount, presentCount) : presentCount;
     long count = Math.max(initialCount, addedCount == 0 ? 0 : baseCount + addedCount);
-    sourceCount = (int) Math.min(MAX_SOURCE_COUNT, Math.max(sourceCount, count));
+    // The channels share the links in proportion to their backlogs.
+    long shareCount = MAX_SOURCE_COUNT * dueBytes / Math.max(dueBytes, budget.getDueBytes());
+    sourceCount =
+        (int) Math.min(Math.max(MIN_DIRECT_COUNT, shareCount), Math.max(sourceCount, count));
     int linkCount = Math.min(channel.countPeers() + sourceCount - presentCount, 2 * sourceCount);
     channel.getContext().getOverlay().requestSources(channel.getId(), linkCount);
   }
@@ -114,19 +120,18 @@ final class SourceTarget {
     long nowMillis = download.channel.getContext().getTimeMillis();
     long elapsedMillis = nowMillis - periodStartMillis;
     int linkCount = download.channel.getContext().getLinks().size();
-    wasFull |= window.isFull() && linkCount > MAX_SATURATED_COUNT;
+    wasFull |= budget.isFull() && linkCount > MAX_SATURATED_COUNT;
     int addedCount = 0;
     if (periodStartMillis >= 0) {
-      if (elapsedMillis < PERIOD_ROUND_COUNT * Math.max(50, window.getRoundTripMillis())) {
+      if (elapsedMillis < PERIOD_ROUND_COUNT * Math.max(50, budget.getRoundTripMillis())) {
         return 0;
       }
-      double bytesPerMilli = (double) (window.getArrivedBytes() - periodStartBytes) / elapsedMillis;
-      boolean isLong = window.getDueBytes() > bytesPerMilli * LONG_BACKLOG_MILLIS;
+      double bytesPerMilli = (double) (budget.getArrivedBytes() - periodStartBytes) / elapsedMillis;
+      boolean isLong = budget.getDueBytes() > bytesPerMilli * LONG_BACKLOG_MILLIS;
       // Noise may hide the gain of a source, and a new link may have stayed relayed.
-      boolean isRetry = ++periodCount % RETRY_PERIOD_COUNT == 0 && window.isUnderused();
-      if ((isRetry || bytesPerMilli >= DownlinkWindow.MIN_RATE_GAIN * maxBytesPerMilli)
-          && (isLong || !wasFull)) {
-        double usefulCount = bytesPerMilli * window.getRoundTripMillis() / MIN_BYTES_PER_ROUND_TRIP;
+      boolean isRetry = ++periodCount % RETRY_PERIOD_COUNT == 0 && budget.isUnderused();
+      if ((isRetry || bytesPerMilli >= MIN_RATE_GAIN * maxBytesPerMilli) && (isLong || !wasFull)) {
+        double usefulCount = bytesPerMilli * budget.getRoundTripMillis() / MIN_BYTES_PER_ROUND_TRIP;
         int roomCount = Math.max(0, (int) Math.ceil(usefulCount) - linkCount);
         addedCount = Math.min(roomCount, 1 + (wasFull ? 0 : presentCount / 2));
       }
@@ -134,7 +139,7 @@ final class SourceTarget {
     }
     wasFull = false;
     periodStartMillis = nowMillis;
-    periodStartBytes = window.getArrivedBytes();
+    periodStartBytes = budget.getArrivedBytes();
     return addedCount;
   }
 

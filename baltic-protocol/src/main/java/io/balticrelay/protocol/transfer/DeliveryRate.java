@@ -17,9 +17,12 @@ final class DeliveryRate {
   void addSample(
       long byteCount, long earliestMillis, long nowMillis, double latencyMillis, int latencyCount) {
     long elapsedMillis = Math.max(0, nowMillis - Math.max(lastSampleMillis, earliestMillis));
-    double decay = StrictMath.exp(-elapsedMillis / (latencyCount * latencyMillis));
-    recentBytes = recentBytes * decay + byteCount;
-    recentMillis = recentMillis * decay + elapsedMillis;
+    double periodMillis = latencyCount * latencyMillis;
+    double decay = StrictMath.exp(-elapsedMillis / periodMillis);
+    // A stall weighs as one period, so that the next samples replace it.
+    double weight = periodMillis / Math.max(periodMillis, (double) elapsedMillis);
+    recentBytes = recentBytes * decay + weight * byteCount;
+    recentMillis = recentMillis * decay + weight * elapsedMillis;
     // The first burst says little about the sustained rate.
     bytesPerMilli = recentBytes / Math.max(recentMillis, latencyMillis / 8);
     lastSampleMillis = nowMillis;

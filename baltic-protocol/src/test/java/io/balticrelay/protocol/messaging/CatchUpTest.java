@@ -6,11 +6,14 @@ import io.balticrelay.protocol.broadcast.IHaveFrame;
 import io.balticrelay.protocol.identity.DeviceClass;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.FeedPosition;
+import io.balticrelay.protocol.message.Hash;
+import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.message.VerifiedRange;
 import io.balticrelay.protocol.reconciliation.RequestFrame;
 import io.balticrelay.protocol.reconciliation.ResponseFrame;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -140,6 +143,41 @@ class CatchUpTest {
     fleet.advanceTime(1_000);
 
     assertCaughtUp(phone, laptops.get(0));
+  }
+
+  /** The sources store one signature for 120 messages, and a response continues to the next. */
+  @Test
+  void splitsFeedWithFewSignaturesWithoutOverlap() {
+    FakeAuthenticator author = FakeAuthenticator.createForIndex(100, fleet.scheduler);
+    Hash previousHash = Hash.ZERO;
+    for (int sequence = 1; sequence < 12_000; sequence += 120) {
+      List<Post> posts = Stream.generate(() -> fleet.createPost(1024)).limit(120).toList();
+      VerifiedRange range = author.signPosts(sequence, previousHash, posts);
+      FakeFleet.storeRanges(laptops, List.of(range));
+      previousHash = range.getLastHash();
+    }
+    fleet.linkToAll(phone, laptops);
+    laptops.forEach(laptop -> laptop.findLink(phone).bulkBytesPerMilli = 250);
+
+    fleet.advanceTime(14_500);
+
+    assertCaughtUp(phone, laptops.get(0));
+    assertThat(phone.getCounter("fetched_messages")).isLessThan(12_200);
+  }
+
+  /** The slow source would hold the feed for longer than the others need to fill the buffer. */
+  @Test
+  void requestsLittleFromSourceThatIsFarSlowerThanTheOthers() {
+    storeHistory(1, 60_000, 1024);
+    fleet.linkToAll(phone, laptops);
+    laptops.get(1).findLink(phone).bulkBytesPerMilli = 100;
+    fleet.advanceTime(2_000);
+    FakeLink link = phone.findLink(laptops.get(1));
+    link.sentFrames.clear();
+
+    fleet.advanceTime(4_000);
+
+    assertThat(link.getSentFrames(RequestFrame.class)).isEmpty();
   }
 
   @Test

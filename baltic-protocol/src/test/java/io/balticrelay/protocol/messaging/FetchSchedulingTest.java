@@ -11,6 +11,7 @@ import io.balticrelay.protocol.message.Dependency;
 import io.balticrelay.protocol.message.FeedPosition;
 import io.balticrelay.protocol.message.Hash;
 import io.balticrelay.protocol.message.MessageHeader;
+import io.balticrelay.protocol.message.MessageRange;
 import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.message.VerifiedRange;
 import io.balticrelay.protocol.overlay.CongestionLevel;
@@ -143,6 +144,51 @@ class FetchSchedulingTest {
     fleet.advanceTime(8_000);
     assertThat(phone.service.getPreview(CHANNEL)).isEmpty();
     assertThat(phone.getCounter("fetched_messages")).isEqualTo(3_000);
+  }
+
+  /** The laptop has no signature at the other phone's head, and so cannot send it as evidence. */
+  @Test
+  void requestsNoEvidenceOfAHeadThatItOnlyPresumes() {
+    FakeAuthenticator author = FakeAuthenticator.createForIndex(100, fleet.scheduler);
+    FakeDevice laptop = laptops.get(0);
+    List<VerifiedRange> feed = fleet.extendFeed(author, null, 3_000, 1024);
+    FakeFleet.storeRanges(laptops, feed);
+    FakeDevice otherPhone = fleet.addFollower(DeviceClass.PHONE);
+    MessageRange cut = feed.get(200).range();
+    FakeFleet.storeRanges(List.of(otherPhone), feed.subList(0, 200));
+    VerifiedRange head =
+        author.signPosts(cut.firstSequence(), cut.previousHash(), cut.posts().subList(0, 5));
+    otherPhone.getLog().appendRange(head);
+    for (int index = 0; index < 100; index++) {
+      List<VerifiedRange> other = fleet.createFeed(20, 1024);
+      FakeFleet.storeRanges(List.of(laptop, otherPhone), other);
+      FakeFleet.storeRanges(List.of(phone), other.subList(0, 1));
+    }
+    fleet.linkDevices(phone, otherPhone);
+    otherPhone.findLink(phone).bulkBytesPerMilli = 10;
+    phone.findLink(otherPhone).filter =
+        frame -> frame instanceof PreviewRequestFrame ? null : frame;
+    fleet.advanceTime(200);
+    fleet.linkDevices(phone, laptop);
+    laptop.findLink(phone).bulkBytesPerMilli = 10;
+
+    fleet.advanceTime(20_000);
+
+    assertThat(phone.findLink(laptop).getSentFrames(PreviewRequestFrame.class))
+        .noneMatch(request -> head.getEnd().equals(request.head()));
+  }
+
+  @Test
+  void fetchesNoEvidenceOfHeadsThatTwoMembersOffer() {
+    storeHistory(CHANNEL, 50, 200);
+    linkSlowly(phone);
+
+    fleet.advanceTime(5_000);
+
+    assertThat(laptops)
+        .flatExtracting(laptop -> phone.findLink(laptop).getSentFrames(PreviewRequestFrame.class))
+        .filteredOn(request -> request.head() != null)
+        .hasSizeLessThanOrEqualTo(2);
   }
 
   @Test

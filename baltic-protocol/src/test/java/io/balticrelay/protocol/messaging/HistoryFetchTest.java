@@ -200,6 +200,17 @@ class HistoryFetchTest extends RetentionFleet {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void takesFloorOfOnePeerDuringDownloadOnlyIfSourceHasFailed(boolean hasSourceFailed) {
+    assertFloorIsTakenOnlyAfterFailure(hasSourceFailed, 8, 0);
+  }
+
+  /** One response needs 40 s at 40 kbit/s. */
+  @Test
+  void takesNoFloorOfOnePeerWhileAResponseArrivesSlowly() {
+    assertFloorIsTakenOnlyAfterFailure(false, 40, 5_000);
+  }
+
+  private void assertFloorIsTakenOnlyAfterFailure(
+      boolean hasSourceFailed, int delaySeconds, int bytesPerSecond) {
     setRetention(1, 7);
     List<Long> expectedIds = postMessages(5);
     List<VerifiedRange> ranges = author.getLog().getRanges();
@@ -220,7 +231,11 @@ class HistoryFetchTest extends RetentionFleet {
     fleet.advanceTime(1_000);
 
     fleet.linkDevices(phone, laptops.get(1));
-    fleet.advanceTime(8_000);
+    for (int second = 0; second < delaySeconds; second++) {
+      link.reverse.pendingBulkBytes += bytesPerSecond;
+      fleet.advanceTime(1_000);
+    }
+    link.reverse.pendingBulkBytes = 0;
     if (!hasSourceFailed) {
       link.filter = frame -> frame;
       responses.forEach(link::sendFrame);
