@@ -35,7 +35,7 @@ final class TagSearch {
     }
     Key key = new Key(author, dependency.tag());
     boolean isAbsent =
-        misses.contains(key) || log.findMessage(author, dependency.sequence(), key.tag) == null;
+        misses.contains(key) || !log.containsMessage(author, dependency.sequence(), key.tag);
     if (isAbsent && feedEnd - dependency.sequence() >= MAX_UNCACHED_MESSAGE_COUNT) {
       misses.add(key);
     }

@@ -121,7 +121,7 @@ public final class StreamMerger {
 
   /** Sets the followed channels. Held messages of the others stay held, and hold nothing. */
   public void setChannels(Set<ChannelId> channels) {
-    this.channels = channels;
+    this.channels = new LinkedHashSet<>(channels);
   }
 
   /** Returns the channels of which a message has been scanned, whether they are followed or not. */
@@ -612,17 +612,15 @@ public final class StreamMerger {
    * changed, since it may have been paused or unfollowed then.
    */
   private DependencyState checkDependencies(MemberId author, HeldRun run) {
-    if (run.buffer.getFirst().dependencies().size() > 1 || run.dependencyIndex > 0) {
-      long versionHash = hashVersions(run.buffer.getFirst().dependencies());
-      if (run.dependencyIndex > 0 && run.versionHash != versionHash) {
-        DependencyState state = checkRemainingDependencies(author, run);
-        if (state != DependencyState.DELIVERED) {
-          return state;
-        }
-        run.dependencyIndex = 0;
+    List<Dependency> dependencies = run.buffer.getFirst().dependencies();
+    if (run.dependencyIndex > 0) {
+      DependencyState state = checkRemainingDependencies(author, run);
+      if (state != DependencyState.DELIVERED || run.versionHash == hashVersions(dependencies)) {
+        return state;
       }
-      run.versionHash = run.dependencyIndex == 0 ? versionHash : run.versionHash;
+      run.dependencyIndex = 0;
     }
+    run.versionHash = hashVersions(dependencies);
     return checkRemainingDependencies(author, run);
   }
 

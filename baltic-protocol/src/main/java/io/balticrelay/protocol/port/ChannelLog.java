@@ -195,6 +195,11 @@ public interface ChannelLog {
   /** Returns the first message from {@code minSequence} on any branch with {@link Post#getTag}. */
   @Nullable FeedPosition findMessage(MemberId author, long minSequence, int tag);
 
+  /** Returns whether {@link #findMessage} has a result. It need not read that message. */
+  default boolean containsMessage(MemberId author, long minSequence, int tag) {
+    return findMessage(author, minSequence, tag) != null;
+  }
+
   /**
    * Finds the last {@code maxCount} messages in conversation order, newest first.
    *

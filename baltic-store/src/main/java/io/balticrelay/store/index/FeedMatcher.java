@@ -144,20 +144,33 @@ public final class FeedMatcher {
     FeedPosition first = null;
     for (Branch branch : feed.getBranches()) {
       long sequence =
-          records
-              .getView()
-              .findTag(
-                  feed.getAuthor().value(),
-                  branch.getIndex(),
-                  Math.max(minSequence, branch.getFirstHeldSequence()),
-                  Math.min(
-                      first == null ? maxSequence : first.sequence() - 1,
-                      branch.getLastIntactSequence()),
-                  tag);
+          findTag(branch, minSequence, first == null ? maxSequence : first.sequence() - 1, tag);
       Hash hash = sequence == 0 ? null : records.readHash(feed.getAuthor(), branch, sequence);
       first = hash == null ? first : new FeedPosition(feed.getAuthor(), sequence, hash);
     }
     return first;
+  }
+
+  /** Implements {@link ChannelLog#containsMessage} with the index alone. */
+  public boolean containsMessage(long minSequence, int tag) throws IOException {
+    for (Branch branch : feed.getBranches()) {
+      if (findTag(branch, minSequence, Long.MAX_VALUE, tag) > 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private long findTag(Branch branch, long minSequence, long maxSequence, int tag)
+      throws IOException {
+    return records
+        .getView()
+        .findTag(
+            feed.getAuthor().value(),
+            branch.getIndex(),
+            Math.max(minSequence, branch.getFirstHeldSequence()),
+            Math.min(maxSequence, branch.getLastIntactSequence()),
+            tag);
   }
 
   /** Returns the available message with {@code postId} and the highest sequence number, or null. */

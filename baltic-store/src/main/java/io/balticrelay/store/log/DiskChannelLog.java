@@ -366,6 +366,14 @@ public final class DiskChannelLog implements ChannelLog, Syncable, Closeable {
   }
 
   @Override
+  public boolean containsMessage(MemberId author, long minSequence, int tag) {
+    return Boolean.TRUE.equals(
+        tryReadFeed(
+            author,
+            (feed, records) -> new FeedMatcher(feed, records).containsMessage(minSequence, tag)));
+  }
+
+  @Override
   public void findNewestMessages(int maxCount, Consumer<List<FeedPosition>> callback) {
     OpenLog current = log;
     context
