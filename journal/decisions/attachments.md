@@ -36,7 +36,28 @@ The timeout is 15 s for each holder that a delegate must supply, so the member n
 Holders register under one derived scope for each *channel*. One for each attachment would fill the directories' 131,072 entries and make the discovery of channels inconclusive.
 A reader does not carry that scope: only a component's root visits archives, and it may want another attachment. `HolderVisits` searches without carrying.
 
+That search alone was the first design, and missed the target by far: a busy channel has dozens of holders, of which three have the photo, and each visit costs a handshake.
+Ranking delegates alike on all devices was meant to keep the holders few. It was not enough.
+
+| Option | Open, p99 | Handshakes in 100 s | Fetched bytes |
+| --- | --- | --- | --- |
+| Neighbors, then the directories | 8.7 to 10.4 s; 8 to 20 opens never ended | 37,000 to 42,000 | 1.50 to 1.74 GB |
+| **Neighbors, then distance vectors among the channel's laptops, which fetch as proxies** | 0.92 to 0.98 s; all ended | 560 to 900 | 2.08 to 2.43 GB |
+| No photos | | 430 to 750 | |
+
+Simulated `steady`, 2,000 devices, seeds 4301 to 4303, about 5,000 opens each, within 30 s of the post. With opens within 2 s the p99 fell from 5.6 to 6.0 s to 2.0 to 3.9 s,
+but that of saving rose from 1.6 to 1.8 s to 2.3 to 5.0 s, because proxies and readers share the holders' uplinks with the chain.
+
+| Rejected by reasoning | Against |
+| --- | --- |
+| Laptops prefetch every photo | 30 times the channel's message traffic on each laptop |
+| Pulling along the broadcast tree | Every photo passes the root's uplink. |
+| Holders announce each photo | Costs as much for photos that nobody opens, and does nothing for old ones. |
+| A flood that returns a route, and then a link | A handshake and a punch for each open |
+
 ## Costs
 
+- Proxies add 40% to the fetched bytes. The flood costs about 7,000 frames of 48 bytes for each photo, which is 2% of its transfers.
+- A holder refreshes its registration at both directories about every 14 s, even if it has no archived log.
 - Every node lists `store/attachments` at its start, and loads the attachment classes.
 - A member's first pin in a channel changes its archive id, so the carriers of its archived logs visit it once more.

@@ -30,10 +30,12 @@ class AttachmentIT {
       assertThat(fleet.runSuccessfully("attachment", "status", "--data", "author", reference))
           .endsWith(", saved");
       author.process().destroyForcibly().waitFor();
-      fleet.startFollower("reader", contact);
+      fleet.startNode("reader", "--contact", contact.udpAddress(), "--attachment-quota-mib", "0,0");
       fleet.runSuccessfully("attachment", "get", "--data", "reader", reference, "copy");
       assertThat(Files.mismatch(directory.resolve("copy"), directory.resolve("drawing")))
           .isEqualTo(-1);
+      assertThat(fleet.runSuccessfully("attachment", "status", "--data", "reader", reference))
+          .startsWith("0 of");
       assertThat(
               fleet
                   .runCommand("attachment", "get", "--data", "reader", reference, "copy")

@@ -47,6 +47,35 @@ class ExamplesIT {
   }
 
   @Test
+  void chatPostsAndFetchesAFile() throws Exception {
+    compileExamples();
+    Path photo = Files.writeString(directory.resolve("photo"), "content");
+    Path copy = directory.resolve("copy");
+    try (ProcessFleet fleet = new ProcessFleet(directory)) {
+      Node contact = fleet.startCrew();
+      Path authorOutput =
+          startExample(
+              fleet, "Chat", "phone1", "/attach " + photo + "\n", contact.udpAddress(), CHANNEL);
+      waitUntil("the file is saved", () -> readText(authorOutput).contains("attachment saved by"));
+      byte[] payload =
+          contact.client().awaitMessages(CHANNEL, 1).get(0).path("payload").binaryValue();
+      String reference = new String(payload, StandardCharsets.UTF_8).substring("photo ".length());
+
+      Path readerOutput =
+          startExample(
+              fleet,
+              "Chat",
+              "phone2",
+              "/get " + reference + " " + copy + "\n",
+              contact.udpAddress(),
+              CHANNEL);
+
+      waitUntil("the file is fetched", () -> readText(readerOutput).contains("(fetched)"));
+      assertThat(copy).hasContent("content");
+    }
+  }
+
+  @Test
   void chatReopensAPrivateChannelAtItsNewestPage() throws Exception {
     compileExamples();
     try (ProcessFleet fleet = new ProcessFleet(directory)) {

@@ -16,11 +16,14 @@ import io.balticrelay.node.MessageId;
 import io.balticrelay.node.PostReceipt;
 import io.balticrelay.node.StoredPost;
 import io.balticrelay.node.Subscription;
+import io.balticrelay.node.attachment.Attachments;
+import io.balticrelay.node.attachment.ProgressListener;
 import io.balticrelay.protocol.identity.MemberId;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -34,7 +37,7 @@ import java.util.concurrent.TimeUnit;
 /**
  * Prints a channel's newest 50 messages and the new ones, and posts each line of standard input.
  * {@code /older} prints the previous page; {@code /add ID} and {@code /remove ID} change the members
- * of a private channel.
+ * of a private channel. {@code /attach FILE} posts a file, and {@code /get REFERENCE FILE} fetches one.
  */
 public final class Chat {
   private static final int PAGE_SIZE = 50;
@@ -143,13 +146,45 @@ public final class Chat {
       node.addChannelMember(channel, MemberId.parse(argument)).join();
     } else if (line.startsWith("/remove ")) {
       node.removeChannelMember(channel, MemberId.parse(argument)).join();
+    } else if (line.startsWith("/attach ")) {
+      postFile(Path.of(argument));
+    } else if (line.startsWith("/get ")) {
+      fetchFile(argument.split(" ", 2));
     } else {
-      byte[] payload = line.getBytes(UTF_8);
-      PostReceipt receipt = node.postMessage(channel, payload);
-      // From here on, the post survives a crash and the node retries until it is saved.
-      receipt.stored().join();
-      trackPost(receipt.id(), payload);
+      postText(line);
     }
+  }
+
+  private void postText(String text) {
+    byte[] payload = text.getBytes(UTF_8);
+    PostReceipt receipt = node.postMessage(channel, payload);
+    // From here on, the post survives a crash and the node retries until it is saved.
+    receipt.stored().join();
+    trackPost(receipt.id(), payload);
+  }
+
+  /** The message has only the reference, and the attachment is saved separately. */
+  private void postFile(Path file) {
+    Attachments attachments = node.getAttachments();
+    String reference = attachments.putFile(channel, file, ProgressListener.NONE).join();
+    postText(file.getFileName() + " " + reference);
+    attachments
+        .awaitSaved(reference)
+        .thenAccept(holders -> System.out.println("(attachment saved by " + holders + ") " + file));
+  }
+
+  /** Returns at once, so that the conversation continues during the download. */
+  private void fetchFile(String[] arguments) {
+    if (arguments.length != 2) {
+      throw new IllegalArgumentException("usage: /get REFERENCE FILE");
+    }
+    Path file = Path.of(arguments[1]);
+    node.getAttachments()
+        .getFile(arguments[0], file, Duration.ofSeconds(30), ProgressListener.NONE)
+        .whenComplete(
+            (result, failure) ->
+                System.out.println(
+                    failure == null ? "(fetched) " + file : "(not fetched) " + failure.getCause()));
   }
 
   private void trackPost(MessageId id, byte[] payload) {

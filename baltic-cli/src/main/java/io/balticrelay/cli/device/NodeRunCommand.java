@@ -93,6 +93,13 @@ public final class NodeRunCommand implements Callable<Integer> {
   @Option(names = "--metered", description = "Serve backlogs only to the LAN or as a last resort.")
   boolean isMetered;
 
+  @Option(
+      names = "--attachment-quota-mib",
+      paramLabel = "PINNED,CACHE",
+      description =
+          "The space for attachments that are held for others, and for fetched ones. Default: 32768,2048 on a laptop, 512,512 on a phone.")
+  @Nullable String attachmentQuota;
+
   /**
    * Parses a plainly valid {@code node run} without picocli, whose start-up would double the time
    * to the first packet (journal/decisions/process-start.md). Returns null for anything else,
@@ -193,6 +200,16 @@ public final class NodeRunCommand implements Callable<Integer> {
             .setListenAddress(Addresses.parse(listenAddress))
             .setOffline(isOffline)
             .setMetered(isMetered);
+    if (attachmentQuota != null) {
+      if (!attachmentQuota.matches("[0-9]{1,9},[0-9]{1,9}")) {
+        throw new IllegalArgumentException(
+            "--attachment-quota-mib must be PINNED,CACHE, such as 512,512, got '"
+                + attachmentQuota
+                + "'");
+      }
+      String[] sizes = attachmentQuota.split(",", 2);
+      builder.setAttachmentQuota(Long.parseLong(sizes[0]) << 20, Long.parseLong(sizes[1]) << 20);
+    }
     if (extraTcpAddress != null) {
       builder.setExtraTcpAddress(Addresses.parse(extraTcpAddress));
     }

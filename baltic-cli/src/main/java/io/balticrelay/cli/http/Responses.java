@@ -15,7 +15,7 @@ import java.nio.charset.StandardCharsets;
 /** Creates responses with the headers that every response has. */
 final class Responses {
   private static final String CONTENT_SECURITY_POLICY =
-      "default-src 'self'; img-src data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
+      "default-src 'self'; img-src data: blob:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
 
   private Responses() {}
 

@@ -18,6 +18,7 @@ final class StaticRoutes {
     for (String name :
         List.of(
             "dashboard.js",
+            "dashboard-attachments.js",
             "dashboard-common.js",
             "dashboard-drafts.js",
             "dashboard-messages.js")) {

@@ -77,19 +77,21 @@ export function storeValue(key, value) {
 async function readBody(response, onProgress) {
   const chunks = [];
   const reader = response.body.getReader();
+  let byteCount = 0;
   for (let chunk = await reader.read(); !chunk.done; chunk = await reader.read()) {
     chunks.push(chunk.value);
-    onProgress();
+    byteCount += chunk.value.length;
+    onProgress(byteCount);
   }
-  return JSON.parse((await new Blob(chunks).text()) || "{}");
+  return new Blob(chunks);
 }
 
 /**
- * Returns the response's JSON. No request stays open, since a browser has six connections for all tabs.
+ * Returns the response's JSON, or with isBinary its Blob. No request stays open, since a browser has six connections for all tabs.
  * An error with isRefusal means that this request had no effect, and that repeating it at once would not help.
  */
 export async function callApi(method, path, options = {}) {
-  const { token = sessionStorage.getItem("token"), timeoutMs = INACTIVITY_TIMEOUT_MS, body, headers } = options;
+  const { token = sessionStorage.getItem("token"), timeoutMs = INACTIVITY_TIMEOUT_MS, body, headers, isBinary, onProgress } = options;
   const controller = new AbortController();
   let timer;
   const restartTimer = () => {
@@ -102,7 +104,11 @@ export async function callApi(method, path, options = {}) {
     if (response.status === 401 && token === sessionStorage.getItem("token")) {
       sessionStorage.removeItem("token");
     }
-    const result = await readBody(response, restartTimer);
+    const content = await readBody(response, (byteCount) => {
+      restartTimer();
+      onProgress?.(byteCount);
+    });
+    const result = isBinary && response.ok ? content : JSON.parse((await content.text()) || "{}");
     if (!response.ok) {
       const isRefusal = response.status < 500 && ![401, 429].includes(response.status) && result.code !== "key_unavailable";
       throw Object.assign(new Error(result.message), { code: result.code, isRefusal });

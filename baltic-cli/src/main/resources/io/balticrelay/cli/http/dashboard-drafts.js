@@ -54,6 +54,12 @@ export function showDraft(channel) {
 
 export const getQueuedPosts = (channel) => selectedOutbox.queue.filter((post) => post.channel === channel);
 
+/** Returns a function that appends a text to the present channel's draft, whatever is selected when it is called. */
+export function bindDraft() {
+  const [outbox, channel] = [selectedOutbox, selectedChannel];
+  return (text) => writeDraft(outbox, channel, [outbox.drafts.get(channel), text].filter(Boolean).join(" "));
+}
+
 /** Empties the input at once, so that further typing starts the next post. */
 export function submitDraft() {
   const byteCount = new Blob([input.value]).size;

@@ -1,10 +1,11 @@
 // The selected channel's history and its unsaved posts.
 
+import { createMessageBody, putAttachment } from "./dashboard-attachments.js";
 import {
   ACCESS_TEXTS, callApi, createChannelLabel, createElement, createHandler, createIdentifier, getChannelPath, getElement, isPrivateChannel,
   renderList, setText, showNotice, storeValue,
 } from "./dashboard-common.js";
-import { getQueuedPosts, selectOutbox, sendQueuedPosts, showDraft, submitDraft } from "./dashboard-drafts.js";
+import { bindDraft, getQueuedPosts, selectOutbox, sendQueuedPosts, showDraft, submitDraft } from "./dashboard-drafts.js";
 
 const PAGE_SIZE = 50;
 const MAX_PAGE_SIZE = 1000;
@@ -104,7 +105,7 @@ function decodePayload(payload) {
 function createMessageItem({ text, payload }) {
   return createElement(
     "li", {}, createElement("div", { className: "gap" }), createIdentifier(""), createElement("span", { className: "state" }),
-    createElement("bdi", {}, text ?? decodePayload(payload)),
+    ...createMessageBody(text ?? decodePayload(payload), nodeStatus.metered),
   );
 }
 
@@ -156,7 +157,10 @@ function renderMessages() {
   showNotice("open-channel", isPrivate || view.channel === null ? "" : "Open channel: every member of the deployment can read it.");
   showNotice("channel-problem", describeChannelProblem(status));
   showNotice("unsaved-total", view.unsavedCount === 0 ? "" : `Posts that are not yet saved: ${view.unsavedCount.toLocaleString()}`);
+  const attachmentCount = nodeStatus?.attachments?.unsavedCount ?? 0;
+  showNotice("unsaved-attachments", attachmentCount === 0 ? "" : `Attachments that are not yet saved, in all channels: ${attachmentCount}`);
   getElement("post-button").disabled = !["readable", "awaiting_key"].includes(status?.access);
+  getElement("attach-button").disabled = getElement("post-button").disabled;
   getElement("post-text").disabled = view.channel === null;
   getElement("older-button").disabled = view.next === null || status === null;
   getElement("newest-button").hidden = view.isLive;
@@ -363,6 +367,15 @@ getElement("post-form").onsubmit = createHandler(() => {
   setLive(true);
   sendQueuedPosts(addStoredPost);
   renderMessages();
+});
+getElement("attach-button").onclick = () => getElement("attach-file").click();
+getElement("attach-file").onchange = createHandler(async ({ target }) => {
+  const [file] = target.files;
+  const appendText = bindDraft();
+  target.value = "";
+  if (file !== undefined) {
+    appendText(`${file.name} ${await putAttachment(view.channel, file)}`);
+  }
 });
 getElement("older-button").onclick = createHandler(() => queueUpdate(showOlderMessages));
 getElement("newest-button").onclick = createHandler(() => setLive(true));

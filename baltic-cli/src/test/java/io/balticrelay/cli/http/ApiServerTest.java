@@ -636,6 +636,7 @@ class ApiServerTest {
             "/",
             "/dashboard.css",
             "/dashboard.js",
+            "/dashboard-attachments.js",
             "/dashboard-common.js",
             "/dashboard-drafts.js",
             "/dashboard-messages.js",

@@ -7,16 +7,13 @@ import io.balticrelay.node.BalticException.Reason;
 import io.balticrelay.node.attachment.AttachmentReader;
 import io.balticrelay.node.attachment.ProgressListener;
 import io.balticrelay.protocol.attachment.AttachmentId;
-import io.balticrelay.protocol.identity.MemberId;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -50,19 +47,46 @@ class AttachmentFetchTest extends AttachmentFixture {
     Files.delete(holder.directory.resolve("store/state"));
     holder.startProcess(false);
     world.runFor(20_000);
-    Set<MemberId> neighbors = new HashSet<>();
-    world
-        .awaitResult(holder.getNode().getStatus())
-        .links()
-        .forEach(link -> neighbors.add(link.peer()));
 
-    Device reader =
-        listBystanders(holders).stream()
-            .filter(device -> !neighbors.contains(device.id))
-            .findFirst()
-            .orElseThrow();
+    Device reader = findDistantDevice(holders);
 
     assertThat(getContent(reader, reference)).isEqualTo(content);
+  }
+
+  @Test
+  void fetchesThroughTheChannelsLaptopsWithoutANewLink() throws IOException {
+    startDevices(MAX_DEVICE_COUNT);
+    for (Device device : world.devices) {
+      world.awaitResult(device.getNode().followChannel(CHANNEL));
+    }
+    world.runFor(30_000);
+    byte[] content = createContent(PHOTO_BYTES);
+    String reference = putContent(content);
+    List<Device> holders = awaitHolders(reference);
+    Device reader = findDistantDevice(holders);
+    long searchCount = getCounter(reader, "searches_sent");
+    long startMillis = world.getTimeMillis();
+
+    assertThat(getContent(reader, reference)).isEqualTo(content);
+
+    assertThat(world.getTimeMillis() - startMillis).isLessThan(1_500);
+    assertThat(getCounter(reader, "searches_sent")).isEqualTo(searchCount);
+    assertThat(listBystanders(holders))
+        .anyMatch(
+            device ->
+                device != reader && getStatus(device, reference).storedBytes() == PHOTO_BYTES);
+  }
+
+  /** Returns a device that has no link to the author or to one of {@code holders}. */
+  private Device findDistantDevice(List<Device> holders) {
+    List<Device> bystanders = listBystanders(holders);
+    return bystanders.stream()
+        .filter(
+            device ->
+                world.awaitResult(device.getNode().getStatus()).links().stream()
+                    .allMatch(link -> bystanders.contains(world.getDevice(link.peer()))))
+        .findFirst()
+        .orElseThrow();
   }
 
   @Test
