@@ -21,16 +21,23 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.zip.CRC32;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**
  * The directory {@code identity/private-channels}: a file for each private channel that the device
  * has followed, or acknowledged a post in. It has the name, which is empty unless the device has
- * followed the channel, and the {@link Contents}. Thread-safe.
+ * followed the channel, and the {@link Contents}, followed by their changes. Thread-safe.
  */
 final class RosterFiles implements AutoCloseable {
   private final Path directory;
@@ -40,6 +47,11 @@ final class RosterFiles implements AutoCloseable {
   private final Map<String, String> storedNames = new ConcurrentHashMap<>();
 
   private final Map<ChannelId, Contents> unwrittenContents = new ConcurrentHashMap<>();
+
+  /** What this process has last written to each file. Guarded by this. */
+  private final Map<ChannelId, WrittenFile> writtenFiles = new HashMap<>();
+
+  private record WrittenFile(Contents contents, long byteCount, int removedCount) {}
 
   /** Guarded by this. */
   private boolean isClosed;
@@ -116,13 +128,19 @@ final class RosterFiles implements AutoCloseable {
       ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(file));
       WireReader reader = new WireReader(bytes);
       readName(file, reader);
-      List<Statement> statements = reader.readList(Integer.MAX_VALUE, Statement::readFrom);
+      Set<Statement> statements =
+          new LinkedHashSet<>(reader.readList(Integer.MAX_VALUE, Statement::readFrom));
+      List<ByteString> sealedKeys = new ArrayList<>();
       // The files that belong to store format 3 end here.
-      return new Contents(
-          statements,
-          bytes.hasRemaining()
-              ? reader.readList(Integer.MAX_VALUE, RosterFiles::readSealedKey)
-              : List.of());
+      if (bytes.hasRemaining()) {
+        sealedKeys.addAll(reader.readList(Integer.MAX_VALUE, RosterFiles::readSealedKey));
+      }
+      for (WireReader change = readChange(bytes); change != null; change = readChange(bytes)) {
+        change.readList(Integer.MAX_VALUE, Statement::readFrom).forEach(statements::remove);
+        statements.addAll(change.readList(Integer.MAX_VALUE, Statement::readFrom));
+        sealedKeys.addAll(change.readList(Integer.MAX_VALUE, RosterFiles::readSealedKey));
+      }
+      return new Contents(new ArrayList<>(statements), sealedKeys);
     } catch (NoSuchFileException e) {
       return Contents.EMPTY;
     } catch (MalformedDataException e) {
@@ -131,6 +149,25 @@ final class RosterFiles implements AutoCloseable {
     } catch (IOException e) {
       throw new StoreException("cannot read " + file + ": " + e, false, e);
     }
+  }
+
+  /** Returns null at the end of {@code bytes}, or at a change that a crash has left incomplete. */
+  private static @Nullable WireReader readChange(ByteBuffer bytes) {
+    int length = bytes.remaining() < 2 * Integer.BYTES ? 0 : bytes.getInt();
+    if (length <= 0 || length > bytes.remaining() - Integer.BYTES) {
+      return null;
+    }
+    byte[] change = new byte[length];
+    bytes.get(change);
+    return bytes.getInt() == computeChecksum(change)
+        ? new WireReader(ByteBuffer.wrap(change))
+        : null;
+  }
+
+  private static int computeChecksum(byte[] bytes) {
+    CRC32 checksum = new CRC32();
+    checksum.update(bytes, 0, bytes.length);
+    return (int) checksum.getValue();
   }
 
   /** Renames an unreadable file, so that a new one can be written without destroying it. */
@@ -142,6 +179,7 @@ final class RosterFiles implements AutoCloseable {
       throw new StoreException("cannot rename " + getFile(id) + ": " + e, false, e);
     }
     storedNames.remove(id.toString());
+    writtenFiles.remove(id);
     LoggerFactory.getLogger(BalticNode.class)
         .warn("{} stays unreadable, and is replaced from the store; see {}", getFile(id), target);
   }
@@ -165,22 +203,72 @@ final class RosterFiles implements AutoCloseable {
     }
     Contents contents = readContents(id);
     String name = names.getOrDefault(id, "");
+    // After a failed write, the next one replaces the file.
+    WrittenFile previous = writtenFiles.remove(id);
+    if (previous == null
+        || !name.equals(storedNames.get(id.toString()))
+        || !appendChange(id, previous, contents)) {
+      replaceFile(id, name, contents);
+    }
+    storedNames.put(id.toString(), name);
+    unwrittenContents.remove(id, contents);
+  }
+
+  /**
+   * Returns false if the file has to be replaced: to erase a key, to compact it, or to repair it.
+   */
+  private boolean appendChange(ChannelId id, WrittenFile previous, Contents contents) {
+    List<Statement> removed = subtractItems(previous.contents.statements, contents.statements);
+    int removedCount = previous.removedCount + removed.size();
+    if (!subtractItems(previous.contents.sealedKeys, contents.sealedKeys).isEmpty()
+        || removedCount > contents.statements.size()
+        || getFile(id).toFile().length() != previous.byteCount) {
+      return false;
+    }
+    Contents added =
+        new Contents(
+            subtractItems(contents.statements, previous.contents.statements),
+            subtractItems(contents.sealedKeys, previous.contents.sealedKeys));
+    byte[] change =
+        WireWriter.encodeValue(
+            writer -> {
+              writer.writeList(removed, Statement::writeTo);
+              writeContents(added, writer);
+            });
+    ByteBuffer record = ByteBuffer.allocate(change.length + 2 * Integer.BYTES);
+    record.putInt(change.length).put(change).putInt(computeChecksum(change));
+    DurableFiles.appendRecords(getFile(id), 1, record.array());
+    DurableFiles.syncFile(getFile(id));
+    writtenFiles.put(
+        id, new WrittenFile(contents, previous.byteCount + record.limit(), removedCount));
+    return true;
+  }
+
+  private static <T> List<T> subtractItems(List<T> items, List<T> excluded) {
+    List<T> difference = new ArrayList<>(items);
+    difference.removeAll(new HashSet<>(excluded));
+    return difference;
+  }
+
+  private void replaceFile(ChannelId id, String name, Contents contents) {
     try {
       Files.createDirectories(directory);
     } catch (IOException e) {
       throw new StoreException("cannot create " + directory + ": " + e, false, e);
     }
-    DurableFiles.replaceFile(
-        getFile(id),
+    byte[] bytes =
         WireWriter.encodeValue(
             writer -> {
               writer.writeBuffer(StandardCharsets.UTF_8.encode(name));
-              writer.writeList(contents.statements, Statement::writeTo);
-              writer.writeList(
-                  contents.sealedKeys, (key, output) -> output.writeBytes(key.toByteArray()));
-            }));
-    storedNames.put(id.toString(), name);
-    unwrittenContents.remove(id, contents);
+              writeContents(contents, writer);
+            });
+    DurableFiles.replaceFile(getFile(id), bytes);
+    writtenFiles.put(id, new WrittenFile(contents, bytes.length, 0));
+  }
+
+  private static void writeContents(Contents contents, WireWriter writer) {
+    writer.writeList(contents.statements, Statement::writeTo);
+    writer.writeList(contents.sealedKeys, (key, output) -> output.writeBytes(key.toByteArray()));
   }
 
   /** Writes what is outstanding, so that no write follows the release of the data directory. */
