@@ -299,7 +299,7 @@ public final class Connectivity implements FrameDispatcher.ConnectionHandler {
       return;
     }
     if (service.hasCapacity() && !client.losesToCrossedDial(peer, false)) {
-      sessions.openSession(connection, Session.Role.SIGNALING, false);
+      sessions.openSession(connection, Session.Role.SIGNALING, false, null);
     } else {
       connection.close();
     }

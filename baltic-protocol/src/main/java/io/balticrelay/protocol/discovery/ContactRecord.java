@@ -85,12 +85,12 @@ public record ContactRecord(
         encoded);
   }
 
-  /** Returns as many channels of {@code descriptor} as a record holds. */
+  /**
+   * Returns the channels of {@code descriptor}, or none if a record cannot hold them. A sample would
+   * change with each new replica, and each new record spreads through the fleet.
+   */
   static List<ChannelId> selectChannels(PeerDescriptor descriptor) {
-    List<ChannelId> channels = descriptor.channels();
-    return channels.size() <= MAX_CHANNEL_COUNT
-        ? channels
-        : List.copyOf(channels.subList(0, MAX_CHANNEL_COUNT));
+    return descriptor.channels().size() <= MAX_CHANNEL_COUNT ? descriptor.channels() : List.of();
   }
 
   boolean isAuthentic(Authenticator authenticator) {

@@ -169,8 +169,9 @@ final class ContactService implements SessionTable.Listener {
       if (isNeeded
           && byteCount < MAX_REPLY_BYTES
           && selected.size() < JoinReply.MAX_CANDIDATE_COUNT) {
-        selected.put(member.id(), member);
-        byteCount += Long.BYTES * (1 + member.channels().size());
+        PeerDescriptor candidate = member.projectOnto(joiner);
+        selected.put(member.id(), candidate);
+        byteCount += Long.BYTES * (1 + candidate.channels().size());
       }
     }
     return new ArrayList<>(selected.values());

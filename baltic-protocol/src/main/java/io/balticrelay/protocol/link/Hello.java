@@ -1,5 +1,9 @@
 package io.balticrelay.protocol.link;
 
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.List;
+import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
 import io.balticrelay.protocol.wire.FrameTypes;
 import io.balticrelay.protocol.wire.WireReader;
@@ -11,11 +15,13 @@ import io.balticrelay.protocol.wire.schema.OverlaySchema;
  *
  * @param incarnation drawn at random by each process
  * @param isRetiring whether the sender is about to be erased
+ * @param hasArchives whether the sender needs all channels of the receiver, to offer its archives
+ * @param isDelta whether {@code descriptor} has only the channels added or removed since the last
  */
-public record Hello(PeerDescriptor descriptor, long incarnation, boolean isRetiring)
+public record Hello(PeerDescriptor descriptor, long incarnation, boolean isRetiring, boolean hasArchives, boolean isDelta)
     implements ControlFrame {
   public Hello(PeerDescriptor descriptor, long incarnation) {
-    this(descriptor, incarnation, false);
+    this(descriptor, incarnation, false, false, false);
   }
 
   public static Hello readFrom(WireReader reader) {
@@ -23,7 +29,22 @@ public record Hello(PeerDescriptor descriptor, long incarnation, boolean isRetir
     return new Hello(
         PeerDescriptor.fromProto(fields.getSender()),
         fields.getIncarnation(),
-        fields.getIsRetiring());
+        fields.getIsRetiring(), fields.getHasArchives(), fields.getIsDelta());
+  }
+
+  /**
+   * Returns the delta from {@code previous} to this greeting, or the greeting that this delta makes
+   * of {@code previous}.
+   */
+  Hello toggleChannels(Hello previous) {
+    Set<ChannelId> channels = new TreeSet<>(previous.descriptor.channels());
+    for (ChannelId channel : descriptor.channels()) {
+      if (!channels.remove(channel)) {
+        channels.add(channel);
+      }
+    }
+    return new Hello(
+        descriptor.withChannels(List.copyOf(channels)), incarnation, isRetiring, hasArchives, !isDelta);
   }
 
   @Override
@@ -37,7 +58,7 @@ public record Hello(PeerDescriptor descriptor, long incarnation, boolean isRetir
         OverlaySchema.Hello.newBuilder()
             .setSender(descriptor.toProto())
             .setIncarnation(incarnation)
-            .setIsRetiring(isRetiring)
+            .setIsRetiring(isRetiring).setHasArchives(hasArchives).setIsDelta(isDelta)
             .build());
   }
 }

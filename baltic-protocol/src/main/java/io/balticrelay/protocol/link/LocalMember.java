@@ -14,11 +14,14 @@ import org.jspecify.annotations.Nullable;
 
 /** This member's descriptor, clock and congestion, which all parts of the membership share. */
 public final class LocalMember extends PortContext {
+  private static final int MAX_LISTED_CHANNEL_COUNT = 32;
+
   private final CongestionMonitor congestion;
   private final ProcessClock clock;
   private final long incarnation;
   private PeerDescriptor descriptor;
   private boolean isRetiring;
+  private boolean hasArchives;
 
   public LocalMember(Ports ports, DeviceClass deviceClass) {
     super(ports);
@@ -77,8 +80,33 @@ public final class LocalMember extends PortContext {
     isRetiring = true;
   }
 
-  Hello createHello() {
-    return new Hello(descriptor, incarnation, isRetiring);
+  public void setHasArchives(boolean hasArchives) {
+    this.hasArchives = hasArchives;
+  }
+
+  /**
+   * Returns the descriptor for {@code peer}, which is null if unknown. A laptop's replicas matter
+   * only to other laptops, which are the usual brokers, and to the phones that share them.
+   */
+  public PeerDescriptor describeFor(@Nullable PeerDescriptor peer) {
+    if (!descriptor.isLaptop()
+        || descriptor.channels().size() <= MAX_LISTED_CHANNEL_COUNT
+        || (peer != null && (peer.isLaptop() || peer.isPublic()))) {
+      return descriptor;
+    }
+    return peer == null ? descriptor.withChannels(List.of()) : descriptor.projectOnto(peer);
+  }
+
+  Hello createHello(Session session) {
+    Hello peer = session.getHello();
+    boolean needsAll =
+        peer == null ? session.isInitiator() && session.getDescriptor() == null : peer.hasArchives();
+    return new Hello(
+        needsAll ? descriptor : describeFor(session.getDescriptor()),
+        incarnation,
+        isRetiring,
+        hasArchives,
+        false);
   }
 
   public ProcessClock getClock() {

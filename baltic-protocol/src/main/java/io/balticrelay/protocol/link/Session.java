@@ -38,6 +38,7 @@ public final class Session {
   private Role role;
   private @Nullable PeerDescriptor descriptor;
   private @Nullable Hello hello;
+  private @Nullable Hello sentHello;
   private boolean isRetirementAcknowledged;
   private long idleDeadlineMillis;
   private long confirmationDeadlineMillis = Long.MAX_VALUE;
@@ -119,6 +120,18 @@ public final class Session {
   /** Returns the peer's last greeting, which unlike a ticket has passed no broker, or null. */
   public @Nullable Hello getHello() {
     return hello;
+  }
+
+  /** Sends this member's greeting if it has changed for this peer, or {@code isRequired}. */
+  void sendHello(boolean isRequired) {
+    Hello own = self.createHello(this);
+    Hello previous = sentHello;
+    sentHello = own;
+    if (isRequired || !own.equals(previous)) {
+      Hello delta = previous == null ? own : own.toggleChannels(previous);
+      sendFrame(
+          delta.descriptor().channels().size() < own.descriptor().channels().size() ? delta : own);
+    }
   }
 
   void setHello(Hello hello) {

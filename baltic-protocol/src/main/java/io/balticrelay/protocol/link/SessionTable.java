@@ -61,13 +61,17 @@ public final class SessionTable {
     listeners.forEach(event);
   }
 
-  /** Registers an established connection and greets its peer. */
-  public Session openSession(Connection connection, Session.Role role, boolean isInitiator) {
+  /** Registers an established connection, and greets the {@code peer} that a ticket may name. */
+  public Session openSession(
+      Connection connection, Session.Role role, boolean isInitiator, @Nullable PeerDescriptor peer) {
     Session session = new Session(self, connection, role, isInitiator);
+    if (peer != null) {
+      session.setDescriptor(peer);
+    }
     keepOpen(session);
     sessionsByConnection.put(connection, session);
     registerSession(session);
-    session.sendFrame(self.createHello());
+    session.sendHello(true);
     notifyListeners(listener -> listener.onSessionOpened(session));
     return session;
   }
@@ -75,21 +79,25 @@ public final class SessionTable {
   /** Replaces this member's descriptor, and tells every peer. */
   public void publishDescriptor(PeerDescriptor descriptor) {
     self.setDescriptor(descriptor);
-    Hello hello = self.createHello();
-    getAll().forEach(session -> session.sendFrame(hello));
+    getAll().forEach(session -> session.sendHello(false));
   }
 
-  /** Returns false if {@code hello} describes another member than the authenticated one. */
-  boolean acceptHello(Session session, Hello hello) {
-    if (!hello.descriptor().id().equals(session.getPeer())) {
+  /** Returns false if {@code received} is invalid, or describes another than the peer. */
+  boolean acceptHello(Session session, Hello received) {
+    Hello previousHello = session.getHello();
+    Hello hello =
+        received.isDelta() && previousHello != null
+            ? received.toggleChannels(previousHello)
+            : received;
+    if (hello.isDelta()
+        || hello.descriptor().channels().size() > PeerDescriptor.MAX_CHANNEL_COUNT
+        || !hello.descriptor().id().equals(session.getPeer())) {
       return false;
     }
     PeerDescriptor previous = session.getDescriptor();
-    Hello previousHello = session.getHello();
-    if (hello.isRetiring() && previousHello != null && !previousHello.isRetiring()) {
-      session.sendFrame(self.createHello()); // For Session.isRetirementAcknowledged.
-    }
     session.setHello(hello);
+    // A reply is required for Session.isRetirementAcknowledged.
+    session.sendHello(hello.isRetiring() && previousHello != null && !previousHello.isRetiring());
     notifyListeners(listener -> listener.onDescriptorReceived(session, previous));
     return true;
   }

@@ -40,9 +40,10 @@ final class BeaconFilter {
    * needs.
    *
    * @param includesCounters false on an idle link, whose ends get their counters from others
+   * @param isLeaf whether this member saves the counters that only make routes redundant
    */
   List<Beacon> selectBeacons(
-      List<Beacon> beacons, ActiveLink link, Heartbeat.Kind kind, boolean includesCounters) {
+      List<Beacon> beacons, ActiveLink link, Heartbeat.Kind kind, boolean includesCounters, boolean isLeaf) {
     boolean hasManyScopes = beacons.size() > Scopes.MANY_SCOPE_COUNT;
     if (hasManyScopes) {
       // The peer's other neighbors have other roots near them, and so start with other scopes.
@@ -67,10 +68,9 @@ final class BeaconFilter {
           !hasSameAnchor && (isDirectory || (!wasCertified && ++certificateCount <= maxCount));
       SentBeacon next = new SentBeacon(beacon.toRoute(), wasCertified || isCertified);
       boolean needsCounter =
-          isDirectory
-              || (peer == null
-                  ? !hasManyScopes
-                  : !hasSameAnchor || needsCounter(peer, beacon, hasManyScopes));
+          peer == null
+              ? isDirectory || !hasManyScopes
+              : !hasSameAnchor || needsCounter(peer, beacon, isLeaf || (hasManyScopes && !isDirectory));
       if (!next.equals(sent) || (includesCounters && needsCounter)) {
         selected.add(isCertified ? beacon : beacon.withoutCertificate());
         sentBeacons.put(beacon.scope(), next);
@@ -80,10 +80,10 @@ final class BeaconFilter {
     return selected;
   }
 
-  /** With many scopes, a peer gets no spare counters from members that are not on its route. */
-  private static boolean needsCounter(Beacon peer, Beacon own, boolean hasManyScopes) {
+  /** If {@code isSelective}, a peer gets no spare counters from members that are not on its route. */
+  private static boolean needsCounter(Beacon peer, Beacon own, boolean isSelective) {
     return !peer.isCovered()
-        && (!hasManyScopes
+        && (!isSelective
             || (peer.proximity() == Beacon.Proximity.ADJACENT
                 ? own.distance() == 0
                 : peer.distance() > own.distance() || peer.distance() == Beacon.MAX_DISTANCE));

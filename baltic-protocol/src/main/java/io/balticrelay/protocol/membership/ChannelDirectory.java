@@ -1,5 +1,6 @@
 package io.balticrelay.protocol.membership;
 
+import java.util.Comparator;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.link.LocalMember;
@@ -263,7 +264,14 @@ final class ChannelDirectory {
     } else if (!componentsByChannel.containsKey(query.channel())) {
       fullUntilMillis = self.getTimeMillis() + ENTRY_LIFETIME_MILLIS;
     }
-    return self.pickSample(entries, MAX_REPLY_ENTRY_COUNT);
+    List<SearchReply.Entry> sample = self.pickSample(entries, MAX_REPLY_ENTRY_COUNT);
+    // A joiner that links to a root needs no counters.
+    sample.sort(
+        Comparator.comparing(
+            entry ->
+                components.stream()
+                    .noneMatch(other -> other.root().equals(entry.route().member().id()))));
+    return sample;
   }
 
   /** Returns false if the origin must send a further page of the channels of {@code archive}. */

@@ -168,8 +168,7 @@ final class HeartbeatExchange {
         || link.isSuspected()
         || (isPeerLaptop && self.getDescriptor().isLaptop())
         || link.idleTickCount < ACTIVE_TICK_COUNT
-        || !election.listSharedScopes(link.getDescriptor()).stream()
-            .allMatch(scope -> election.hasSameRoot(scope, link))) {
+        || !election.hasSameRoots(link)) {
       return SHORTEST_MILLIS;
     }
     if (monitoredLinks.contains(link)) {
@@ -203,8 +202,7 @@ final class HeartbeatExchange {
 
   private void sendChanges() {
     for (ActiveLink link : activeView.getLinks()) {
-      if (election.listSharedScopes(link.getDescriptor()).stream()
-          .anyMatch(scope -> changedScopes.contains(scope) && isPeerOutdated(link, scope))) {
+      if (changedScopes.stream().anyMatch(scope -> link.isInScope(scope) && isPeerOutdated(link, scope))) {
         sendHeartbeat(link.session, Heartbeat.Kind.UNSOLICITED);
       }
     }
@@ -230,7 +228,7 @@ final class HeartbeatExchange {
               election.createBeacons(link, isDiscoveryComplete),
               link,
               kind,
-              !isIdle(link) || kind != Heartbeat.Kind.UNSOLICITED));
+              !isIdle(link) || kind != Heartbeat.Kind.UNSOLICITED, election.hasManyChannelsOnPhone()));
     }
     session.sendFrame(
         new Heartbeat(

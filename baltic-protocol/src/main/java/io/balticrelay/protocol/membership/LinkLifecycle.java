@@ -1,5 +1,6 @@
 package io.balticrelay.protocol.membership;
 
+import java.util.ArrayList;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.Revocation;
 import io.balticrelay.protocol.link.FailureDetector;
@@ -65,12 +66,12 @@ final class LinkLifecycle implements SessionTable.Listener, RevocationExchange.L
     return link;
   }
 
-  /** Reports the links whose shared channels differ from those under the {@code previous} ones. */
-  void onChannelsChanged(PeerDescriptor previous) {
+  /** Reports the links whose shared channels this member's new descriptor changes. */
+  void onChannelsChanged() {
     for (ActiveLink link : activeView.getLinks()) {
-      LinkStatus status = getStatus(link);
-      if (!status.channels().equals(getVisibleChannels(previous, link))) {
-        application.onLinkUp(status);
+      List<ChannelId> previous = getVisibleChannels(link);
+      if (activeView.updateSharedChannels(link) && !previous.equals(getVisibleChannels(link))) {
+        application.onLinkUp(getStatus(link));
       }
     }
   }
@@ -80,12 +81,12 @@ final class LinkLifecycle implements SessionTable.Listener, RevocationExchange.L
         link.getPeer(),
         link.brokerName,
         link.isRelayed(),
-        getVisibleChannels(self.getDescriptor(), link),
+        getVisibleChannels(link),
         link.getRoundTripMillis());
   }
 
-  private static List<ChannelId> getVisibleChannels(PeerDescriptor own, ActiveLink link) {
-    List<ChannelId> channels = Scopes.getSharedChannels(own, link.getDescriptor());
+  private static List<ChannelId> getVisibleChannels(ActiveLink link) {
+    List<ChannelId> channels = new ArrayList<>(link.sharedChannels);
     channels.removeIf(ChannelId::isDerivedScope);
     return channels;
   }
@@ -99,14 +100,16 @@ final class LinkLifecycle implements SessionTable.Listener, RevocationExchange.L
     PeerDescriptor peer = link.getDescriptor();
     if (previous != null
         && (previous.natType() != peer.natType() || !previous.channels().equals(peer.channels()))) {
-      link.retainScopes(peer);
       activeView.recordChange(link);
-      heartbeats.sendHeartbeat(session, Heartbeat.Kind.UNSOLICITED);
-      application.onLinkUp(getStatus(link));
+      if (activeView.updateSharedChannels(link) || previous.natType() != peer.natType()) {
+        link.retainScopes(peer);
+        heartbeats.sendHeartbeat(session, Heartbeat.Kind.UNSOLICITED);
+        application.onLinkUp(getStatus(link));
+        listener.onViewChanged();
+      }
       if (link.isAnnounced) {
         listener.getDataPlane().onNeighborChanged(link);
       }
-      listener.onViewChanged();
     } else if (previous != null && previous.uplinkClass() != peer.uplinkClass()) {
       activeView.recordChange(link);
     }

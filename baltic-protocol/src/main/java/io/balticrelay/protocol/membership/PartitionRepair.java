@@ -115,6 +115,7 @@ final class PartitionRepair {
     final List<Registration> registrations = List.of(new Registration(), new Registration());
     final Map<Long, MemberId> visitedArchives = new LinkedHashMap<>();
     final Map<MemberId, Integer> failureCounts = new HashMap<>();
+    final Set<MemberId> candidates = new HashSet<>(0);
     long startMillis;
     boolean hadLink;
     boolean isComplete;
@@ -141,6 +142,7 @@ final class PartitionRepair {
       hadLink = false;
       isComplete = false;
       failureCounts.clear();
+      candidates.clear();
       registrations.forEach(Registration::restart);
     }
   }
@@ -689,12 +691,19 @@ final class PartitionRepair {
                 : Outcome.LINKED;
         for (SearchReply.Entry entry : reply.entries()) {
           if (entry.channel().equals(channel)) {
+            // A joiner with many channels first tries one carrier of each.
+            boolean isSpare =
+                self.getDescriptor().hasManyChannels()
+                    && !entry.isArchive()
+                    && !discovery.hadLink
+                    && getRegistration(discovery).attemptCount == 1
+                    && isCarrierExpected(channel, reply, discovery);
             outcome =
                 Collections.max(
                     List.of(
                         outcome,
                         linkToEntry(
-                            discovery, entry, Paths.joinRoute(reply.path(), entry.route()))));
+                            discovery, entry, Paths.joinRoute(reply.path(), entry.route()), isSpare)));
           }
         }
         Registration registration = getRegistration(discovery);
@@ -716,6 +725,15 @@ final class PartitionRepair {
     }
   }
 
+  private boolean isCarrierExpected(ChannelId channel, SearchReply reply, Discovery discovery) {
+    for (SearchReply.Entry entry : reply.entries()) {
+      if (entry.channel().equals(channel) && !entry.isArchive()) {
+        discovery.candidates.add(entry.route().member().id());
+      }
+    }
+    return activeView.hasAliveLink(channel) || discovery.candidates.stream().anyMatch(dialer::isLinking);
+  }
+
   /** What has become of a directory's entry, in ascending order of the work that remains. */
   private enum Outcome {
     LINKED,
@@ -725,11 +743,11 @@ final class PartitionRepair {
     VISITED
   }
 
-  private Outcome linkToEntry(Discovery discovery, SearchReply.Entry entry, Route route) {
+  private Outcome linkToEntry(Discovery discovery, SearchReply.Entry entry, Route route, boolean isSpare) {
     MemberId member = route.member().id();
     ActiveLink link = activeView.findLink(member);
     if (link != null && !link.isSuspected()) {
-      if (!link.isAnnounced) {
+      if (!link.isAnnounced || link.session.getHello() == null) {
         return Outcome.PENDING;
       }
       if (!entry.isArchive() || discovery.visitedArchives.put(entry.archiveId(), member) != null) {
@@ -740,7 +758,7 @@ final class PartitionRepair {
       }
       return Outcome.VISITED;
     }
-    if (!dialer.isLinking(member)) {
+    if (!dialer.isLinking(member) && !isSpare) {
       startLink(
           route,
           discovery.hadLink && !entry.isArchive()

@@ -1,5 +1,6 @@
 package io.balticrelay.protocol.membership;
 
+import java.util.HashMap;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.link.LocalMember;
@@ -50,6 +51,9 @@ final class PassiveView {
   private final Map<Session, List<PeerDescriptor>> proposals = new LinkedHashMap<>();
   private final Map<MemberId, DistantEntry> distantEntries = new LinkedHashMap<>();
 
+  /** By channel and laptop, the number of views that list it. */
+  private final Map<ChannelId, Map<MemberId, Integer>> nearLaptops = new HashMap<>();
+
   PassiveView(LocalMember self, SessionTable sessions) {
     this.self = self;
     this.sessions = sessions;
@@ -62,7 +66,28 @@ final class PassiveView {
     List<PeerDescriptor> view = new ArrayList<>(getNeighborView(neighbor));
     view.removeIf(member -> outdated.contains(member.id()));
     view.addAll(update.added());
-    return neighborViews.put(neighbor, truncateMembers(view)) == null;
+    indexView(neighbor, -1);
+    boolean isFirst = neighborViews.put(neighbor, truncateMembers(view)) == null;
+    indexView(neighbor, 1);
+    return isFirst;
+  }
+
+  private void indexView(Session neighbor, int change) {
+    for (PeerDescriptor member : getNeighborView(neighbor)) {
+      for (ChannelId channel : member.isLaptop() ? member.channels() : List.<ChannelId>of()) {
+        Map<MemberId, Integer> counts =
+            nearLaptops.computeIfAbsent(channel, unused -> new HashMap<>(4));
+        counts.merge(member.id(), change, (first, second) -> first + second == 0 ? null : first + second);
+        if (counts.isEmpty()) {
+          nearLaptops.remove(channel);
+        }
+      }
+    }
+  }
+
+  /** Returns the number of laptops that carry {@code channel} and are in a neighbor's view. */
+  int countNearLaptops(ChannelId channel) {
+    return nearLaptops.getOrDefault(channel, Map.of()).size();
   }
 
   List<PeerDescriptor> getNeighborView(Session neighbor) {
@@ -86,6 +111,7 @@ final class PassiveView {
   }
 
   void removeSession(Session session) {
+    indexView(session, -1);
     neighborViews.remove(session);
     proposals.remove(session);
   }

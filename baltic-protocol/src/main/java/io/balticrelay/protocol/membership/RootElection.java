@@ -574,6 +574,14 @@ final class RootElection {
                 || !Objects.requireNonNull(link.peerRoots.get(scope)).beacon().isCovered()));
   }
 
+  boolean hasManyChannelsOnPhone() {
+    return !self.getDescriptor().isLaptop() && self.getDescriptor().hasManyChannels();
+  }
+
+  boolean hasSameRoots(ActiveLink link) {
+    return listSharedElections(link).stream().allMatch(each -> hasSameRoot(each.scope, link));
+  }
+
   boolean hasSameRoot(ChannelId scope, ActiveLink link) {
     return getPeerDistance(scope, link) < Integer.MAX_VALUE;
   }
@@ -591,11 +599,15 @@ final class RootElection {
     return best;
   }
 
-  /** Returns the next hop of the last tick for each scope that has one. */
+  /**
+   * Returns the last tick's next hop of each scope that needs prompt heartbeats. A phone with many
+   * channels cannot afford those for the covered ones, in which an idle link must do.
+   */
   Map<ChannelId, ActiveLink> getNextHops() {
     Map<ChannelId, ActiveLink> nextHops = new LinkedHashMap<>();
+    boolean omitsCovered = hasManyChannelsOnPhone();
     for (Election election : elections.values()) {
-      if (election.nextHop != null) {
+      if (election.nextHop != null && !(omitsCovered && election.isCovered)) {
         nextHops.put(election.scope, election.nextHop);
       }
     }
@@ -604,15 +616,15 @@ final class RootElection {
 
   /** Returns the directories' scopes and the channels that {@code peer} shares. */
   List<ChannelId> listSharedScopes(PeerDescriptor peer) {
-    List<ChannelId> scopes = Scopes.getSharedChannels(self.getDescriptor(), peer);
+    List<ChannelId> scopes = self.getDescriptor().getSharedChannels(peer);
     scopes.addAll(Scopes.DIRECTORIES);
     return scopes;
   }
 
   private List<Election> listSharedElections(ActiveLink link) {
     List<Election> shared = new ArrayList<>();
-    listSharedScopes(link.getDescriptor())
-        .forEach(scope -> shared.add(Objects.requireNonNull(elections.get(scope))));
+    link.sharedChannels.forEach(scope -> shared.add(Objects.requireNonNull(elections.get(scope))));
+    Scopes.DIRECTORIES.forEach(scope -> shared.add(Objects.requireNonNull(elections.get(scope))));
     return shared;
   }
 

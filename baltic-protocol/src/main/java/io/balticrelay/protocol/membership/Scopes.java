@@ -35,13 +35,4 @@ final class Scopes {
     scopes.add(MEMBERSHIP);
     return scopes;
   }
-
-  static List<ChannelId> getSharedChannels(PeerDescriptor first, PeerDescriptor second) {
-    if (first.channels().size() > second.channels().size()) {
-      return getSharedChannels(/* first= */ second, /* second= */ first);
-    }
-    List<ChannelId> shared = new ArrayList<>(first.channels());
-    shared.removeIf(channel -> !second.carriesChannel(channel));
-    return shared;
-  }
 }

@@ -35,6 +35,9 @@ public record PeerDescriptor(
   private static final int TYPICAL_LAPTOP_CLASS = 5;
   private static final int TYPICAL_PHONE_CLASS = 3;
 
+  /** Of a member with more channels, others get only those that matter to them. */
+  private static final int FEW_CHANNEL_COUNT = 8;
+
   private static final SetSummary NO_REVOCATIONS = new SetSummary(0, 0);
 
   public PeerDescriptor(
@@ -114,6 +117,24 @@ public record PeerDescriptor(
 
   public PeerDescriptor withUplinkClass(int value) {
     return new PeerDescriptor(id, deviceClass, natType, channels, revocations, value);
+  }
+
+  public boolean hasManyChannels() {
+    return channels.size() > FEW_CHANNEL_COUNT;
+  }
+
+  public List<ChannelId> getSharedChannels(PeerDescriptor other) {
+    if (channels.size() > other.channels.size()) {
+      return other.getSharedChannels(this);
+    }
+    List<ChannelId> shared = new ArrayList<>(channels);
+    shared.removeIf(channel -> !other.carriesChannel(channel));
+    return shared;
+  }
+
+  /** Returns this descriptor for {@code receiver}: of many channels, only the shared ones. */
+  public PeerDescriptor projectOnto(PeerDescriptor receiver) {
+    return hasManyChannels() ? withChannels(List.copyOf(getSharedChannels(receiver))) : this;
   }
 
   public PeerDescriptor asSymmetric() {
