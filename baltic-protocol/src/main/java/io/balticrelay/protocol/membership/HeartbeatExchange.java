@@ -43,6 +43,9 @@ final class HeartbeatExchange {
    */
   private static final double FAST_MODE_PAYLOADS_PER_SECOND = 0.5;
 
+  /** A phone's heartbeat may be this late before a laptop sends its own without it. */
+  private static final int FOLLOW_MARGIN_MILLIS = 100;
+
   /** Batches the extra heartbeats that spread a change. */
   private static final int TRIGGER_DELAY_MILLIS = 50;
 
@@ -111,13 +114,14 @@ final class HeartbeatExchange {
       int requestMillis = computeRequestMillis(link);
       link.idleTickCount = Math.min(ACTIVE_TICK_COUNT, link.idleTickCount + 1);
       // All intervals divide the longest, so the heartbeats of a device wake its radio together.
-      link.isHeartbeatDue = elapsedMillis % intervalMillis == 0;
+      link.isHeartbeatDue =
+          followsPeer(link)
+              ? self.getTimeMillis() - link.heartbeatMillis > intervalMillis + FOLLOW_MARGIN_MILLIS
+              : elapsedMillis % intervalMillis == 0;
       boolean isProbe = requestMillis < intervalMillis || link.needsProbe;
       link.needsProbe = false;
       if (link.isHeartbeatDue || isProbe) {
-        link.ownRequestMillis = requestMillis;
-        applyInterval(link);
-        sendHeartbeat(link.session, isProbe ? Heartbeat.Kind.PROBE : Heartbeat.Kind.UNSOLICITED);
+        renewLink(link, requestMillis, isProbe);
       }
     }
 
@@ -132,6 +136,18 @@ final class HeartbeatExchange {
       }
     }
     return isRound;
+  }
+
+  private void renewLink(ActiveLink link, int requestMillis, boolean isProbe) {
+    link.ownRequestMillis = requestMillis;
+    applyInterval(link);
+    sendHeartbeat(link.session, isProbe ? Heartbeat.Kind.PROBE : Heartbeat.Kind.UNSOLICITED);
+  }
+
+  /** A laptop sends its heartbeats right after a resting phone's, whose radio is awake then. */
+  private boolean followsPeer(ActiveLink link) {
+    return self.getDescriptor().isLaptop()
+        && link.session.getFailureDetector().getIntervalMillis() > SHORTEST_MILLIS;
   }
 
   private void selectMonitoredLinks() {
@@ -220,6 +236,7 @@ final class HeartbeatExchange {
     ActiveLink link = activeView.findLink(session);
     List<Beacon> beacons = new ArrayList<>();
     if (link != null) {
+      link.heartbeatMillis = self.getTimeMillis();
       // These come first, so that the peer records the later beacon of a scope as this member's.
       beacons.addAll(link.finalBeacons.values());
       link.finalBeacons.clear();
@@ -264,6 +281,12 @@ final class HeartbeatExchange {
       if (link.beaconFilter.isBatchDue()) {
         sendHeartbeat(session, Heartbeat.Kind.PROBE);
       }
+    } else if (link != null
+        && followsPeer(link)
+        && self.getTimeMillis() - link.heartbeatMillis >= SHORTEST_MILLIS / 4) {
+      int requestMillis = computeRequestMillis(link);
+      renewLink(link, requestMillis, requestMillis < link.ownRequestMillis);
+      activeView.publishChanges(link);
     }
     return true;
   }
