@@ -63,7 +63,8 @@ public final class LocalMember extends PortContext {
     return descriptor;
   }
 
-  void setDescriptor(PeerDescriptor descriptor) {
+  /** Peers get {@code descriptor} with the next {@link SessionTable#publishDescriptor}. */
+  public void setDescriptor(PeerDescriptor descriptor) {
     this.descriptor = descriptor;
   }
 

@@ -56,8 +56,10 @@ final class AccessControl {
   }
 
   private void onNotice(Session sender, RevocationNotice notice) {
-    onRevocations(sender, List.of(notice.revocation()));
-    hasReceivedNotice = isRevoked(self.getDescriptor().id());
+    onRevocations(sender, notice.revocations());
+    hasReceivedNotice |=
+        isRevoked(self.getId())
+            && notice.revocations().stream().anyMatch(each -> each.member().equals(self.getId()));
   }
 
   /**
@@ -112,7 +114,7 @@ final class AccessControl {
   }
 
   void applyRevocation(Revocation revocation) {
-    onMembersRevoked(revocations.addRevocations(List.of(revocation)));
+    onMembersRevoked(revocations.addRevocations(List.of(revocation)), null);
   }
 
   void onRevocations(Session sender, List<Revocation> received) {
@@ -123,10 +125,10 @@ final class AccessControl {
       rejectSession(sender, String.valueOf(e.getMessage()));
       return;
     }
-    onMembersRevoked(members);
+    onMembersRevoked(members, sender);
   }
 
-  private void onMembersRevoked(List<MemberId> members) {
+  private void onMembersRevoked(List<MemberId> members, @Nullable Session sender) {
     if (members.isEmpty()) {
       return;
     }
@@ -137,7 +139,7 @@ final class AccessControl {
       }
     }
     PeerDescriptor own = self.getDescriptor();
-    sessions.publishDescriptor(
+    self.setDescriptor(
         new PeerDescriptor(
             own.id(),
             own.deviceClass(),
@@ -148,7 +150,7 @@ final class AccessControl {
     for (MemberId member : members) {
       listener.onMemberRevoked(member);
     }
-    getExchange().onSetChanged();
+    getExchange().onSetChanged(members, sender);
   }
 
   /** Sends a revoked peer the proof of its revocation, before its connection is closed. */
@@ -157,7 +159,7 @@ final class AccessControl {
     if (revocation != null) {
       connection.sendFrame(
           new Hello(self.getDescriptor().withChannels(List.of()), self.getIncarnation()));
-      connection.sendFrame(new RevocationNotice(revocation));
+      connection.sendFrame(new RevocationNotice(List.of(revocation)));
     }
   }
 }

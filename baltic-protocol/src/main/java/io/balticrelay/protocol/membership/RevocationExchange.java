@@ -1,5 +1,7 @@
 package io.balticrelay.protocol.membership;
 
+import io.balticrelay.protocol.context.Timer;
+import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.identity.Revocation;
 import io.balticrelay.protocol.link.LocalMember;
 import io.balticrelay.protocol.link.Session;
@@ -29,6 +31,9 @@ final class RevocationExchange {
   /** A comparison that has added nothing for this long no longer delays the next. */
   private static final int STALL_MILLIS = 2000;
 
+  /** The first revocation after a pause is pushed at once, and later ones at this interval. */
+  private static final int PUSH_INTERVAL_MILLIS = 500;
+
   private static final int COMPARISON_TIMEOUT_MILLIS = 20_000;
   private static final int MAX_BUFFERED_BYTES = 4 * Frame.MAX_BYTES;
   private static final int MAX_QUEUED_BYTES = 32 * 1024;
@@ -55,7 +60,9 @@ final class RevocationExchange {
   private final Listener listener;
   private final Map<Session, Comparison> comparisons = new LinkedHashMap<>();
   private @Nullable Comparison running;
+  private final Timer pushTimer;
   private long progressMillis;
+  private long nextPushMillis = Long.MIN_VALUE;
 
   RevocationExchange(
       LocalMember self, SessionTable sessions, RevocationSet revocations, Listener listener) {
@@ -63,6 +70,7 @@ final class RevocationExchange {
     this.sessions = sessions;
     this.revocations = revocations;
     this.listener = listener;
+    pushTimer = self.createTimer(this::pushRevocations);
   }
 
   /** Takes a new link, or a new descriptor of its peer. */
@@ -78,9 +86,39 @@ final class RevocationExchange {
     comparisons.remove(link.session);
   }
 
-  void onSetChanged() {
+  /** Takes the newly revoked {@code members}; {@code sender} is null for the application's. */
+  void onSetChanged(List<MemberId> members, @Nullable Session sender) {
     progressMillis = self.getTimeMillis();
+    for (Comparison comparison : comparisons.values()) {
+      // Laptops push to each other, and compare with a phone that is ahead of them.
+      if (comparison.isFinished
+          && comparison.link.session != sender
+          && (sender == null || self.getDescriptor().isLaptop() || !comparison.link.getDescriptor().isLaptop())) {
+        members.forEach(member -> comparison.unpushed.add(revocations.findRevocation(member)));
+      }
+    }
+    if (progressMillis >= nextPushMillis) {
+      pushRevocations();
+    } else {
+      pushTimer.scheduleWithin(nextPushMillis - progressMillis);
+    }
     new ArrayList<>(comparisons.values()).forEach(Comparison::compareSummaries);
+  }
+
+  /** Sends the new revocations, and then the summary, which thus starts no comparison. */
+  private void pushRevocations() {
+    nextPushMillis = self.getTimeMillis() + PUSH_INTERVAL_MILLIS;
+    for (Comparison comparison : comparisons.values()) {
+      List<Revocation> batch = comparison.unpushed;
+      if (!batch.isEmpty()
+          && batch.size() <= RevocationNotice.MAX_REVOCATION_COUNT
+          && comparison.link.getDescriptor().revocations().count() < revocations.getSummary().count()
+          && comparison.isWritable()) {
+        comparison.link.session.sendFrame(new RevocationNotice(List.copyOf(batch)));
+      }
+      batch.clear();
+    }
+    sessions.publishDescriptor(self.getDescriptor());
   }
 
   void onTick() {
@@ -141,6 +179,7 @@ final class RevocationExchange {
   private final class Comparison implements SetReconciler.Peer<Revocation> {
     private final ActiveLink link;
     private final List<Frame> bufferedFrames = new ArrayList<>(0);
+    private final List<Revocation> unpushed = new ArrayList<>(0);
     private @Nullable SetReconciler<Revocation> reconciler;
     private @Nullable SetSummary requestedSummary;
     private long startMillis = Long.MIN_VALUE;
@@ -178,7 +217,16 @@ final class RevocationExchange {
       SetSummary peer = link.getDescriptor().revocations();
       return (own.count() == peer.count() ? own.hash() < peer.hash() : own.count() < peer.count())
           && !peer.equals(requestedSummary)
+          && !isAwaitingPushes()
           && (reconciler == null || !reconciler.isRunning());
+    }
+
+    /** While pushes arrive, summaries differ by those in flight, and a comparison costs more. */
+    private boolean isAwaitingPushes() {
+      long nowMillis = self.getTimeMillis();
+      return isFinished
+          && nowMillis < nextPushMillis + PUSH_INTERVAL_MILLIS
+          && nowMillis - Math.max(startMillis, link.openMillis) < COMPARISON_TIMEOUT_MILLIS;
     }
 
     void start() {

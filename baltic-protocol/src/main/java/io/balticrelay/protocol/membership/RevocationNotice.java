@@ -1,5 +1,6 @@
 package io.balticrelay.protocol.membership;
 
+import java.util.List;
 import io.balticrelay.protocol.identity.Revocation;
 import io.balticrelay.protocol.link.ControlFrame;
 import io.balticrelay.protocol.wire.FrameTypes;
@@ -7,13 +8,17 @@ import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 import io.balticrelay.protocol.wire.schema.MembershipSchema;
 
-/** Tells a revoked device why the sender closes its connection. */
-public record RevocationNotice(Revocation revocation) implements ControlFrame {
+/** Pushes new revocations, or tells a revoked device why the sender closes its connection. */
+public record RevocationNotice(List<Revocation> revocations) implements ControlFrame {
+  static final int MAX_REVOCATION_COUNT = 1024;
+
   public static RevocationNotice readFrom(WireReader reader) {
     return new RevocationNotice(
-        WireReader.decodeField(
-            reader.readProto(MembershipSchema.RevocationNotice.parser()).getRevocation(),
-            Revocation::readFrom));
+        WireReader.decodeRepeated(
+            "revocations",
+            reader.readProto(MembershipSchema.RevocationNotice.parser()).getRevocationsList(),
+            MAX_REVOCATION_COUNT,
+            field -> WireReader.decodeField(field, Revocation::readFrom)));
   }
 
   @Override
@@ -23,9 +28,8 @@ public record RevocationNotice(Revocation revocation) implements ControlFrame {
 
   @Override
   public void writeTo(WireWriter writer) {
-    writer.writeProto(
-        MembershipSchema.RevocationNotice.newBuilder()
-            .setRevocation(WireWriter.encodeField(revocation::writeTo))
-            .build());
+    MembershipSchema.RevocationNotice.Builder fields = MembershipSchema.RevocationNotice.newBuilder();
+    revocations.forEach(each -> fields.addRevocations(WireWriter.encodeField(each::writeTo)));
+    writer.writeProto(fields.build());
   }
 }
