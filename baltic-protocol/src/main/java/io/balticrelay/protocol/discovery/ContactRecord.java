@@ -86,8 +86,8 @@ public record ContactRecord(
   }
 
   /**
-   * Returns the channels of {@code descriptor}, or none if a record cannot hold them. A sample would
-   * change with each new replica, and each new record spreads through the fleet.
+   * Returns the channels of {@code descriptor}, or none if a record cannot hold them. A sample
+   * would change with each new replica, and each new record spreads through the fleet.
    */
   static List<ChannelId> selectChannels(PeerDescriptor descriptor) {
     return descriptor.channels().size() <= MAX_CHANNEL_COUNT ? descriptor.channels() : List.of();

@@ -1,14 +1,14 @@
 package io.balticrelay.protocol.link;
 
-import java.util.Set;
-import java.util.TreeSet;
-import java.util.List;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
 import io.balticrelay.protocol.wire.FrameTypes;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 import io.balticrelay.protocol.wire.schema.OverlaySchema;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * The first frame on every connection, repeated when the sender's descriptor changes.
@@ -18,7 +18,12 @@ import io.balticrelay.protocol.wire.schema.OverlaySchema;
  * @param hasArchives whether the sender needs all channels of the receiver, to offer its archives
  * @param isDelta whether {@code descriptor} has only the channels added or removed since the last
  */
-public record Hello(PeerDescriptor descriptor, long incarnation, boolean isRetiring, boolean hasArchives, boolean isDelta)
+public record Hello(
+    PeerDescriptor descriptor,
+    long incarnation,
+    boolean isRetiring,
+    boolean hasArchives,
+    boolean isDelta)
     implements ControlFrame {
   public Hello(PeerDescriptor descriptor, long incarnation) {
     this(descriptor, incarnation, false, false, false);
@@ -29,7 +34,9 @@ public record Hello(PeerDescriptor descriptor, long incarnation, boolean isRetir
     return new Hello(
         PeerDescriptor.fromProto(fields.getSender()),
         fields.getIncarnation(),
-        fields.getIsRetiring(), fields.getHasArchives(), fields.getIsDelta());
+        fields.getIsRetiring(),
+        fields.getHasArchives(),
+        fields.getIsDelta());
   }
 
   /**
@@ -44,7 +51,11 @@ public record Hello(PeerDescriptor descriptor, long incarnation, boolean isRetir
       }
     }
     return new Hello(
-        descriptor.withChannels(List.copyOf(channels)), incarnation, isRetiring, hasArchives, !isDelta);
+        descriptor.withChannels(List.copyOf(channels)),
+        incarnation,
+        isRetiring,
+        hasArchives,
+        !isDelta);
   }
 
   @Override
@@ -58,7 +69,9 @@ public record Hello(PeerDescriptor descriptor, long incarnation, boolean isRetir
         OverlaySchema.Hello.newBuilder()
             .setSender(descriptor.toProto())
             .setIncarnation(incarnation)
-            .setIsRetiring(isRetiring).setHasArchives(hasArchives).setIsDelta(isDelta)
+            .setIsRetiring(isRetiring)
+            .setHasArchives(hasArchives)
+            .setIsDelta(isDelta)
             .build());
   }
 }

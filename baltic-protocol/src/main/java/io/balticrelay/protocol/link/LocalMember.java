@@ -101,7 +101,9 @@ public final class LocalMember extends PortContext {
   Hello createHello(Session session) {
     Hello peer = session.getHello();
     boolean needsAll =
-        peer == null ? session.isInitiator() && session.getDescriptor() == null : peer.hasArchives();
+        peer == null
+            ? session.isInitiator() && session.getDescriptor() == null
+            : peer.hasArchives();
     return new Hello(
         needsAll ? descriptor : describeFor(session.getDescriptor()),
         incarnation,

@@ -63,7 +63,10 @@ public final class SessionTable {
 
   /** Registers an established connection, and greets the {@code peer} that a ticket may name. */
   public Session openSession(
-      Connection connection, Session.Role role, boolean isInitiator, @Nullable PeerDescriptor peer) {
+      Connection connection,
+      Session.Role role,
+      boolean isInitiator,
+      @Nullable PeerDescriptor peer) {
     Session session = new Session(self, connection, role, isInitiator);
     if (peer != null) {
       session.setDescriptor(peer);

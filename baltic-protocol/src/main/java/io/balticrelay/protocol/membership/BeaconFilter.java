@@ -43,7 +43,11 @@ final class BeaconFilter {
    * @param isLeaf whether this member saves the counters that only make routes redundant
    */
   List<Beacon> selectBeacons(
-      List<Beacon> beacons, ActiveLink link, Heartbeat.Kind kind, boolean includesCounters, boolean isLeaf) {
+      List<Beacon> beacons,
+      ActiveLink link,
+      Heartbeat.Kind kind,
+      boolean includesCounters,
+      boolean isLeaf) {
     boolean hasManyScopes = beacons.size() > Scopes.MANY_SCOPE_COUNT;
     if (hasManyScopes) {
       // The peer's other neighbors have other roots near them, and so start with other scopes.
@@ -70,7 +74,8 @@ final class BeaconFilter {
       boolean needsCounter =
           peer == null
               ? isDirectory || !hasManyScopes
-              : !hasSameAnchor || needsCounter(peer, beacon, isLeaf || (hasManyScopes && !isDirectory));
+              : !hasSameAnchor
+                  || needsCounter(peer, beacon, isLeaf || (hasManyScopes && !isDirectory));
       if (!next.equals(sent) || (includesCounters && needsCounter)) {
         selected.add(isCertified ? beacon : beacon.withoutCertificate());
         sentBeacons.put(beacon.scope(), next);
@@ -80,7 +85,9 @@ final class BeaconFilter {
     return selected;
   }
 
-  /** If {@code isSelective}, a peer gets no spare counters from members that are not on its route. */
+  /**
+   * If {@code isSelective}, a peer gets no spare counters from members that are not on its route.
+   */
   private static boolean needsCounter(Beacon peer, Beacon own, boolean isSelective) {
     return !peer.isCovered()
         && (!isSelective

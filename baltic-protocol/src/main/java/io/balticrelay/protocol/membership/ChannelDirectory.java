@@ -1,6 +1,5 @@
 package io.balticrelay.protocol.membership;
 
-import java.util.Comparator;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.link.LocalMember;
@@ -10,6 +9,7 @@ import io.balticrelay.protocol.overlay.PeerDescriptor;
 import io.balticrelay.protocol.port.Counter;
 import io.balticrelay.protocol.signaling.Route;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;

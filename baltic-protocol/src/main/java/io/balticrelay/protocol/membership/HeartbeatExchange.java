@@ -218,7 +218,8 @@ final class HeartbeatExchange {
 
   private void sendChanges() {
     for (ActiveLink link : activeView.getLinks()) {
-      if (changedScopes.stream().anyMatch(scope -> link.isInScope(scope) && isPeerOutdated(link, scope))) {
+      if (changedScopes.stream()
+          .anyMatch(scope -> link.isInScope(scope) && isPeerOutdated(link, scope))) {
         sendHeartbeat(link.session, Heartbeat.Kind.UNSOLICITED);
       }
     }
@@ -245,7 +246,8 @@ final class HeartbeatExchange {
               election.createBeacons(link, isDiscoveryComplete),
               link,
               kind,
-              !isIdle(link) || kind != Heartbeat.Kind.UNSOLICITED, election.hasManyChannelsOnPhone()));
+              !isIdle(link) || kind != Heartbeat.Kind.UNSOLICITED,
+              election.hasManyChannelsOnPhone()));
     }
     session.sendFrame(
         new Heartbeat(

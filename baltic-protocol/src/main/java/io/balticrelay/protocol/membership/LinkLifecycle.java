@@ -1,6 +1,5 @@
 package io.balticrelay.protocol.membership;
 
-import java.util.ArrayList;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.Revocation;
 import io.balticrelay.protocol.link.FailureDetector;
@@ -13,6 +12,7 @@ import io.balticrelay.protocol.overlay.Neighbor;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
 import io.balticrelay.protocol.signaling.RouteDialer;
 import io.balticrelay.protocol.wire.Frame;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

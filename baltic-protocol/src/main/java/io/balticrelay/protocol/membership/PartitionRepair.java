@@ -703,7 +703,10 @@ final class PartitionRepair {
                     List.of(
                         outcome,
                         linkToEntry(
-                            discovery, entry, Paths.joinRoute(reply.path(), entry.route()), isSpare)));
+                            discovery,
+                            entry,
+                            Paths.joinRoute(reply.path(), entry.route()),
+                            isSpare)));
           }
         }
         Registration registration = getRegistration(discovery);
@@ -731,7 +734,8 @@ final class PartitionRepair {
         discovery.candidates.add(entry.route().member().id());
       }
     }
-    return activeView.hasAliveLink(channel) || discovery.candidates.stream().anyMatch(dialer::isLinking);
+    return activeView.hasAliveLink(channel)
+        || discovery.candidates.stream().anyMatch(dialer::isLinking);
   }
 
   /** What has become of a directory's entry, in ascending order of the work that remains. */
@@ -743,7 +747,8 @@ final class PartitionRepair {
     VISITED
   }
 
-  private Outcome linkToEntry(Discovery discovery, SearchReply.Entry entry, Route route, boolean isSpare) {
+  private Outcome linkToEntry(
+      Discovery discovery, SearchReply.Entry entry, Route route, boolean isSpare) {
     MemberId member = route.member().id();
     ActiveLink link = activeView.findLink(member);
     if (link != null && !link.isSuspected()) {

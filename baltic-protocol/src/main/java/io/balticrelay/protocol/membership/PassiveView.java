@@ -1,6 +1,5 @@
 package io.balticrelay.protocol.membership;
 
-import java.util.HashMap;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.link.LocalMember;
@@ -9,6 +8,7 @@ import io.balticrelay.protocol.link.SessionTable;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
 import io.balticrelay.protocol.signaling.Route;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -77,7 +77,8 @@ final class PassiveView {
       for (ChannelId channel : member.isLaptop() ? member.channels() : List.<ChannelId>of()) {
         Map<MemberId, Integer> counts =
             nearLaptops.computeIfAbsent(channel, unused -> new HashMap<>(4));
-        counts.merge(member.id(), change, (first, second) -> first + second == 0 ? null : first + second);
+        counts.merge(
+            member.id(), change, (first, second) -> first + second == 0 ? null : first + second);
         if (counts.isEmpty()) {
           nearLaptops.remove(channel);
         }

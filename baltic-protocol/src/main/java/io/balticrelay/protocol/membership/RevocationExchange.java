@@ -93,7 +93,9 @@ final class RevocationExchange {
       // Laptops push to each other, and compare with a phone that is ahead of them.
       if (comparison.isFinished
           && comparison.link.session != sender
-          && (sender == null || self.getDescriptor().isLaptop() || !comparison.link.getDescriptor().isLaptop())) {
+          && (sender == null
+              || self.getDescriptor().isLaptop()
+              || !comparison.link.getDescriptor().isLaptop())) {
         members.forEach(member -> comparison.unpushed.add(revocations.findRevocation(member)));
       }
     }
@@ -112,7 +114,8 @@ final class RevocationExchange {
       List<Revocation> batch = comparison.unpushed;
       if (!batch.isEmpty()
           && batch.size() <= RevocationNotice.MAX_REVOCATION_COUNT
-          && comparison.link.getDescriptor().revocations().count() < revocations.getSummary().count()
+          && comparison.link.getDescriptor().revocations().count()
+              < revocations.getSummary().count()
           && comparison.isWritable()) {
         comparison.link.session.sendFrame(new RevocationNotice(List.copyOf(batch)));
       }

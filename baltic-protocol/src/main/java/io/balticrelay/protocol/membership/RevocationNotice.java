@@ -1,12 +1,12 @@
 package io.balticrelay.protocol.membership;
 
-import java.util.List;
 import io.balticrelay.protocol.identity.Revocation;
 import io.balticrelay.protocol.link.ControlFrame;
 import io.balticrelay.protocol.wire.FrameTypes;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 import io.balticrelay.protocol.wire.schema.MembershipSchema;
+import java.util.List;
 
 /** Pushes new revocations, or tells a revoked device why the sender closes its connection. */
 public record RevocationNotice(List<Revocation> revocations) implements ControlFrame {
@@ -28,7 +28,8 @@ public record RevocationNotice(List<Revocation> revocations) implements ControlF
 
   @Override
   public void writeTo(WireWriter writer) {
-    MembershipSchema.RevocationNotice.Builder fields = MembershipSchema.RevocationNotice.newBuilder();
+    MembershipSchema.RevocationNotice.Builder fields =
+        MembershipSchema.RevocationNotice.newBuilder();
     revocations.forEach(each -> fields.addRevocations(WireWriter.encodeField(each::writeTo)));
     writer.writeProto(fields.build());
   }

@@ -51,9 +51,6 @@ final class RootElection {
    */
   private static final int CONFIRMED_MARGIN_MILLIS = 500;
 
-  /** The age that a covered member's counter is taken to have when it loses the root's link. */
-  private static final int COVERED_AGE_MILLIS = 1500;
-
   /** A joiner listens first, so that it signs nothing where a better root exists. */
   private static final int CANDIDACY_DELAY_MILLIS = 1000;
 
@@ -226,7 +223,8 @@ final class RootElection {
         long delayMillis = hop == null ? 0 : hop.session.getFailureDetector().getDelayMillis();
         election.refreshMillis = Math.max(election.refreshMillis, refreshMillis + delayMillis);
         if (election.isCovered) {
-          election.advanceMillis = Math.max(election.advanceMillis, nowMillis - COVERED_AGE_MILLIS);
+          // The next counter is due as soon as this member stops being covered.
+          election.advanceMillis = nowMillis - election.refreshMillis + CONFIRMED_MARGIN_MILLIS;
         }
         if (isOverdue(election, TIMEOUT_MARGIN_MILLIS)) {
           expireRoot(election, root);
