@@ -81,6 +81,7 @@ public final class EagerPeers implements SendScheduler.Tree {
     if (!isParent(peer)) {
       parents.add(peer);
       peer.setEager(true);
+      scheduler.invalidateLoad();
       channel.getContext().incrementCounter(Counter.GRAFTS_SENT);
       peer.sendFrame(
           new GraftFrame(
@@ -91,6 +92,7 @@ public final class EagerPeers implements SendScheduler.Tree {
   public void prunePeer(ChannelPeer peer) {
     parents.remove(peer);
     peer.setEager(children.contains(peer));
+    scheduler.invalidateLoad();
     peer.sendFrame(new PruneFrame(channel.getId(), 0));
   }
 
@@ -99,12 +101,14 @@ public final class EagerPeers implements SendScheduler.Tree {
       children.add(peer);
       children.sort(CHILD_ORDER);
       peer.setEager(true);
+      scheduler.invalidateLoad();
     }
   }
 
   void removeChild(ChannelPeer peer) {
     children.remove(peer);
     peer.setEager(isParent(peer));
+    scheduler.invalidateLoad();
   }
 
   /** Refuses a graft, or ends one, with a retry delay. */

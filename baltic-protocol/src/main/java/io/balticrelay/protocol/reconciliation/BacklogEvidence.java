@@ -270,6 +270,9 @@ final class BacklogEvidence {
     dependencies.runMaintenance();
     writeState();
     for (MemberId author : new ArrayList<>(positionsByAuthor.keySet())) {
+      if (isAwaited(positionsByAuthor.getOrDefault(author, List.of()))) {
+        continue;
+      }
       if (positionCount > MAX_PROMPT_WRITE_COUNT) {
         removePositions(author, position -> !isMissing(position));
       }
@@ -279,6 +282,11 @@ final class BacklogEvidence {
         }
       }
     }
+  }
+
+  private boolean isAwaited(List<FeedPosition> positions) {
+    return positions.size() == 1
+        && missingFeeds.isAwaited(positions.get(0).author(), positions.get(0).sequence());
   }
 
   /** Writes the positions if they have changed. */

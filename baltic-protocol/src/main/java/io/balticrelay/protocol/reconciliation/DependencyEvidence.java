@@ -234,7 +234,9 @@ final class DependencyEvidence {
   private boolean resolveCandidate(Chain chain, Candidate candidate) {
     MemberId author = chain.author;
     Dependency dependency = candidate.dependency();
-    if (!isMissing(author, dependency)) {
+    if (missingFeeds.isAwaited(author, dependency.sequence())) {
+      return false;
+    } else if (!isMissing(author, dependency)) {
       return true;
     } else if (context.getTimeMillis() < candidate.dueMillis()
         || isOffered(author, dependency)

@@ -81,8 +81,12 @@ final class OfferEvidence {
   private void recordOffers(boolean retainsHeads) {
     Map<MemberId, List<FeedPosition>> headsBySource = new LinkedHashMap<>();
     for (MissingFeed feed : missingFeeds.getFeeds()) {
+      FeedPosition coveredHead = null;
       for (MissingFeed.AdvertisedHead offer : feed.offers) {
-        if (!feed.isDue || offer.isPresumed || evidence.coversOffer(offer)) {
+        if (!feed.isDue || offer.isPresumed || offer.head.equals(coveredHead)) {
+          continue;
+        } else if (evidence.coversOffer(offer)) {
+          coveredHead = offer.head;
           continue;
         }
         if (feed.isOfferedByAnotherMember(offer)) {

@@ -66,6 +66,9 @@ public final class SendScheduler {
   /** A longer queue in the transport is discarded, since its receivers have other sources. */
   private static final int MAX_TRANSPORT_QUEUE_MILLIS = 500;
 
+  /** The load is summed at most once in each millisecond for this many trees. */
+  private static final int TREES_PER_MILLI = 8;
+
   private final NodeContext context;
   private final Timer pollTimer;
   private final Map<ChannelId, Tree> trees = new LinkedHashMap<>();
@@ -77,6 +80,8 @@ public final class SendScheduler {
   private double repairPaidMillis;
 
   private boolean isWaitingForCredit;
+  private double load;
+  private long loadExpiryMillis = Long.MIN_VALUE;
 
   /** A channel's eager links. */
   public interface Tree {
@@ -150,10 +155,19 @@ public final class SendScheduler {
         : getRate(MAX_PUSH_SHARE) - getLoad();
   }
 
+  /** Reports that a tree has gained or lost an eager link. */
+  public void invalidateLoad() {
+    loadExpiryMillis = Long.MIN_VALUE;
+  }
+
   private double getLoad() {
-    double load = 0;
-    for (Tree tree : trees.values()) {
-      load += tree.getLoad();
+    long nowMillis = context.getTimeMillis();
+    if (nowMillis >= loadExpiryMillis) {
+      loadExpiryMillis = nowMillis + trees.size() / TREES_PER_MILLI;
+      load = 0;
+      for (Tree tree : trees.values()) {
+        load += tree.getLoad();
+      }
     }
     return load;
   }
