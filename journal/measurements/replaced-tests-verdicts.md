@@ -60,3 +60,25 @@ The 10 s are the documented delay before a device decrypts a grant to its creden
 **Removal.** In both runs a device that was removed before it first followed fetched all three posts of a group, and read none in the channel's stream, its history or the device stream. The remaining member read the author's posts from before and after the removal. The removed device reported `access=removed`, but its stream returned 200 with an empty body instead of an error.
 
 **Load and faults.** `run_load.py --seed 390171` ran 12 nodes with the default faults and all features except `legacy`. It had 30 faults, 10,594 posts, all saved, and 440,231 deliveries. `check_record.py` found no violation. It excused 20,249 excluded and 7,216 pruned predecessors. No feed forked, and no device was revoked, so the new revocation rule was not checked on real processes.
+
+# Verdicts on the stream errors, floors, evidence and write-ahead log
+
+A model that wrote none of these changes compared each old and new version. It did not run the old versions again.
+
+| Test | Old | New | Verdict |
+|-|-|-|-|
+| `removedMembersChannelStreamHasEachReadablePost`, `removed_member_stream_truncated` | One read has every readable post | The read gets `UNREADABLE`, and the resumed one has the rest | As strict. The test also requires all posts after a new addition. |
+| `postBeforeAnAdditionIsUndoneDisclosesNoEarlierPost` | The first batch lacks the secret | The whole stream lacks it | Stricter |
+| `deviceStream…RecordOfLogThatCannotBeOpened` | Expected failure: the reader passes the record | `DAMAGED`, and every message after the repair | Weaker on progress, as the rule for streams orders. The README lists the held stream. |
+| `waiting_http_reader_misses_pruned_gap` | The client repeats its request | It presents `Baltic-Cursor` | As strict for a client that follows the documentation |
+| `PrunedStreamIT`, `IndexRebuildTest`, `ReadErrorTest` | | The trailer needs `TE`; renamed methods | As strict |
+| `StreamReader` of the histories | Any other error is a violation | `UNREADABLE` is allowed in a channel's stream, for a device that was removed or revoked | As strict: the reader stays before those posts, so each is still owed after an addition |
+| `FakeLog.getPostIds`, `HistoryFetchTest`, `FloorReasonTest` | Streamed posts only | All posts, and exact lists of the streamed ones and of backfill | Stricter |
+| `copiesMessagesWithWrongClockForOnePeriodOnly` | No copy of a message whose clock is ahead | One copy within the period and none after it, for both signs, with the restart | As strict. A forward step just before a restart counts as downtime, and is not tested. |
+| `FloorOrderTest`, stored floors of `since` | Expected failure: the author's order | The timestamps' order, for both true orders | Weaker. The argument holds, because both orders leave the same records and the stream must not wait for excluded history. The brief's list of undecidable cases does not have this one, since peers still hold the header. `docs/promises.md` lists it. |
+| `givesAncestorAndBackdatedForkTheSameAnswer` | The fork is streamed | A gap, the history page and marked backfill | Weaker, with a sound argument. It is not in the brief's list either; `docs/promises.md` lists it. |
+| `retire_paused_counts_pruned_holders` | Ten posts in the default stream | Ten in history pages, and in order with `backfill=true` | As strict on loss. Promise 3 allows the default stream to omit them. |
+| `UnverifiedOfferTest` | Expected failures: never `CURRENT` | `expiredOfferCount` is 1 whenever `caughtUp` is true | Weaker, as the accepted limit implies, and it asserts the truthful answer |
+| `saveCostsNoStatementInEveryNamingChannel` | Exactly the earlier rooms; fewer than 120 statements | At least those rooms; fewer than 30 signed and 120 sent | As strict on counts. It no longer bounds the size of a statement. |
+| `losesOnlyDamagedPostOfRewrittenFile` | Damages the first post | The same byte, behind the id block | As strict |
+| `SyncCostTest` | The default limits | Without the write-ahead log | As strict for direct rounds, which a store at rest still uses |
