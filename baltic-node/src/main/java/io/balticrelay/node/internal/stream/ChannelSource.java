@@ -122,7 +122,10 @@ final class ChannelSource implements MessageSource {
           if (messages.isEmpty()) {
             unreadableMessages.checkMessage(name, reader, message);
           }
-          return new Batch(messages, end, Remainder.NONE);
+          return new Batch(
+              messages,
+              end,
+              unreadableMessages.isStateUnavailable(name) ? Remainder.DAMAGED : Remainder.NONE);
         }
         end = next;
       }

@@ -24,6 +24,11 @@ public final class UnreadableMessages {
     this.privateChannels = privateChannels;
   }
 
+  /** Returns whether private channel {@code name} has not been opened, as after a read error. */
+  boolean isStateUnavailable(String name) {
+    return privateChannels.findReader(name) == null;
+  }
+
   /** Throws {@link Reason#UNREADABLE} if the undecryptable message {@code first} is such a post. */
   void checkMessage(String name, ChannelReader log, StoredMessage first) {
     PrivateReader reader = privateChannels.findReader(name);
