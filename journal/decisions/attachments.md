@@ -55,6 +55,13 @@ but that of saving rose from 1.6 to 1.8 s to 2.3 to 5.0 s, because proxies and r
 | Holders announce each photo | Costs as much for photos that nobody opens, and does nothing for old ones. |
 | A flood that returns a route, and then a link | A handshake and a punch for each open |
 
+## Retention
+
+A run of `LogPruner` passes its clock and the periods to `AttachmentPruner`, which stores one record for the attachments that the run sees first.
+A record for each attachment would put up to 100,000 keys into `state`. A file's modification time is a wall clock, which no deletion may trust.
+
+Only a device with the channel's log deletes. Sending the policy with the pin was rejected: such a holder would never hear of an extension, and would delete saved content.
+
 ## Costs
 
 - Proxies add 40% to the fetched bytes. The flood costs about 7,000 frames of 48 bytes for each photo, which is 2% of its transfers.

@@ -5,6 +5,7 @@ import io.balticrelay.protocol.channel.NodeContext;
 import io.balticrelay.protocol.port.Counter;
 import io.balticrelay.protocol.port.StoreException;
 import io.balticrelay.protocol.transfer.RequestPipeline;
+import io.balticrelay.protocol.transfer.ServingQueues;
 import io.balticrelay.protocol.transfer.Transfer;
 import io.balticrelay.protocol.transfer.TransferRequest;
 import io.balticrelay.protocol.transfer.TransferScheduler;
@@ -239,7 +240,8 @@ final class AttachmentDownload extends Transfer {
       int blockCount = response.blocks().size();
       if (response.retryMillis() > 0) {
         isAnswered = true;
-        source.retryMillis = context.getTimeMillis() + response.retryMillis();
+        source.retryMillis =
+            context.getTimeMillis() + Math.max(ServingQueues.RETRY_MILLIS, response.retryMillis());
       } else if (response.firstIndex() != nextIndex
           || nextIndex + blockCount > frame.getEndIndex()) {
         isAnswered = true;

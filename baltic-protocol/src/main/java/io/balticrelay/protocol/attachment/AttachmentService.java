@@ -4,6 +4,7 @@ import io.balticrelay.protocol.channel.Link;
 import io.balticrelay.protocol.channel.NodeContext;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.port.Counter;
 import io.balticrelay.protocol.port.StoreException;
 import io.balticrelay.protocol.transfer.FrameHandlers;
 import io.balticrelay.protocol.transfer.TransferServices;
@@ -51,6 +52,9 @@ public final class AttachmentService {
     // An unsaved own attachment is known as such only by its role, which a pin would replace.
     duties = new PinDuties(context, table, downloads, id -> !saver.isUnsaved(id), saver::onPinned);
     table.trimCache(Set.of());
+    context.setPruningListener(
+        new AttachmentPruner(context, table, saver::isUnsaved, this::deleteExpired)
+            ::pruneAttachments);
 
     FrameHandlers handlers = services.frameHandlers();
     handlers.register(AvailabilityQuery.class, server::onQuery);
@@ -86,6 +90,10 @@ public final class AttachmentService {
   /** The author is none, so that it uploads once. */
   private boolean isSource(AttachmentId id) {
     return (table.isComplete(id) && table.findRole(id) != AttachmentRole.OWN) || duties.hasDuty(id);
+  }
+
+  private void deleteExpired(AttachmentId id) {
+    deleteAttachment(id, () -> {}, failure -> context.incrementCounter(Counter.STORE_FAILURES));
   }
 
   private void onRoute(Link link, HolderRoute route) {
@@ -142,7 +150,10 @@ public final class AttachmentService {
     return table.findRole(id) == AttachmentRole.PINNED || duties.hasDuty(id);
   }
 
-  /** Deletes the local copy and fails its readers. Requires that this device is no holder. */
+  /**
+   * Deletes the local copy and fails its readers. A holder may do so only after the retention
+   * period.
+   */
   public void deleteAttachment(
       AttachmentId id, Runnable onDeleted, Consumer<StoreException> onFailure) {
     saver.removeAttachment(id);

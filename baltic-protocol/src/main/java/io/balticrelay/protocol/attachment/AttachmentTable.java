@@ -78,6 +78,12 @@ final class AttachmentTable {
     return durableEntries.keySet();
   }
 
+  List<AttachmentId> listIds() {
+    List<AttachmentId> ids = new ArrayList<>(durableEntries.keySet());
+    ids.addAll(cachedEntries.keySet());
+    return ids;
+  }
+
   long getPinnedBytes() {
     return pinnedBytes;
   }

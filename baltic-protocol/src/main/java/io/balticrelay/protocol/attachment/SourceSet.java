@@ -130,8 +130,11 @@ final class SourceSet {
     if (!asksAll) {
       return;
     }
+    // A repair may never end, so it floods the laptops only at the rate of its searches.
     boolean expectsRoute =
-        routes.queryNeighbors(id) && nowMillis - startMillis < ROUTE_TIMEOUT_MILLIS;
+        (isAwaited || nowMillis >= nextSearchMillis)
+            && routes.queryNeighbors(id)
+            && nowMillis - startMillis < ROUTE_TIMEOUT_MILLIS;
     // A proxy was chosen for its route, and each wait would add up along the path.
     if (isRead
         && nowMillis - startMillis < ANSWER_TIMEOUT_MILLIS

@@ -10,6 +10,7 @@ import io.balticrelay.protocol.port.StoreException;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** What all channels of one device share: links, the network clock and syncs. */
@@ -26,6 +27,7 @@ public final class NodeContext extends PortContext {
   private final Timer syncTimer;
   private final PushBatcher pushBatcher;
   private PrivacyPolicy privacyPolicy = PrivacyPolicy.NONE;
+  private Consumer<PruningRun> pruningListener = run -> {};
   private long lastSyncMillis;
   private boolean isMetered;
   private boolean isRetiring;
@@ -82,6 +84,14 @@ public final class NodeContext extends PortContext {
 
   public void setPrivacyPolicy(PrivacyPolicy privacyPolicy) {
     this.privacyPolicy = privacyPolicy;
+  }
+
+  public Consumer<PruningRun> getPruningListener() {
+    return pruningListener;
+  }
+
+  public void setPruningListener(Consumer<PruningRun> pruningListener) {
+    this.pruningListener = pruningListener;
   }
 
   public boolean isLaptop() {

@@ -1,12 +1,16 @@
 package io.balticrelay.protocol.retention;
 
+import com.google.protobuf.ByteString;
 import io.balticrelay.protocol.channel.Link;
 import io.balticrelay.protocol.channel.NodeContext;
+import io.balticrelay.protocol.channel.PruningRun;
 import io.balticrelay.protocol.channel.Statement;
 import io.balticrelay.protocol.channel.StatementSet;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.port.ChannelLog;
 import io.balticrelay.protocol.port.MessageStore;
+import io.balticrelay.protocol.wire.WireReader;
+import io.balticrelay.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -151,6 +155,34 @@ public final class LogPruner {
       store.listLogs().forEach(channel -> context.tryStoreOperation(() -> pruneLog(channel)));
       timesByChannel.keySet().removeIf(channel -> !host.isOpen(channel));
       closeUnusedLogs();
+      context.getPruningListener().accept(new Run());
+    }
+  }
+
+  private final class Run implements PruningRun {
+    private final HoldingClock.Reading reading = clock.getReading();
+
+    @Override
+    public long getPeriodMillis(ChannelId channel) {
+      boolean hasLog = host.isOpen(channel) || store.listLogs().contains(channel);
+      return hasLog && !host.hasUncomparedPeer(channel)
+          ? LogPruner.this.getPeriodMillis(channel)
+          : 0;
+    }
+
+    @Override
+    public ByteString getTime() {
+      return WireWriter.encodePacked(
+          List.of(reading.uptimeMillis(), reading.confirmedMillis()),
+          (millis, writer) -> writer.writeVarint(millis));
+    }
+
+    @Override
+    public long getMillisSince(ByteString earlierTime) {
+      return reading.getMillisSince(
+          WireReader.decodeField(
+              earlierTime,
+              reader -> new HoldingClock.Reading(reader.readVarint(), reader.readVarint())));
     }
   }
 

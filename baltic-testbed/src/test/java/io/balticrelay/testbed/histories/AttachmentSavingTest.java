@@ -3,6 +3,7 @@ package io.balticrelay.testbed.histories;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.balticrelay.node.BalticException.Reason;
+import io.balticrelay.node.RetentionPolicies;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.testbed.workload.AccessLink;
@@ -11,7 +12,10 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** How attachments get their holders, and keep them. */
 class AttachmentSavingTest extends AttachmentFixture {
@@ -114,6 +118,39 @@ class AttachmentSavingTest extends AttachmentFixture {
     author.killProcess();
     author.startProcess(false);
     assertThat(awaitHolders(reference)).hasSize(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 3})
+  void deletesSavedAttachmentsOnlyAfterTheRetentionPeriod(int dayCount) throws IOException {
+    startDevices(5);
+    for (Device device : world.devices) {
+      world.awaitResult(device.getNode().followChannel(CHANNEL));
+    }
+    String reference = putContent(createContent(PHOTO_BYTES));
+    getContent(listBystanders(awaitHolders(reference)).get(0), reference);
+    world.awaitResult(
+        author
+            .getNode()
+            .applyRetention(
+                CHANNEL, RetentionPolicies.signPolicy(world.authority, CHANNEL, dayCount, 1)));
+    world.runFor(60_000);
+    // A step of every clock is no holding time.
+    world.devices.forEach(device -> device.setClockError(TimeUnit.DAYS.toMillis(10)));
+    world.runFor(60_000);
+    assertThat(world.devices)
+        .allMatch(device -> getStatus(device, reference).storedBytes() == PHOTO_BYTES);
+
+    for (Device device : world.devices) {
+      device.killProcess();
+    }
+    world.runFor(TimeUnit.DAYS.toMillis(2));
+    world.devices.forEach(Device::bringOnline);
+    world.runFor(60_000);
+
+    for (Device device : world.devices) {
+      assertThat(listFiles(device)).hasSize(dayCount == 1 ? 0 : 1);
+    }
   }
 
   @Test
