@@ -68,6 +68,8 @@ class RandomFaultRunTest {
     "9043557, a link that a rebind broke counted as working after a change of its channels",
     "9043803, both sides refused their only common broker for 60 s after a forged beacon",
     "61200075, a retained false head kept caughtUp false after its source had left",
+    "124160, saved messages were missing at the deadline behind one slow relay",
+    "3006587, a link was half done for 36 s",
     "4837, only a faulty root probed the contacts",
     "503991, injected damage left the only copy of a history on the faulty member"
   })
