@@ -61,6 +61,7 @@ public final class PostTracker {
   private final ProtocolCalls calls;
   private final FollowedChannels followedChannels;
   private final PostQueue queue;
+  private final PostAdmission admission;
   private final Semaphore unstoredBytes = new Semaphore(MAX_UNSTORED_BYTES);
 
   /** The promises of saved, by channel and post id. Confined to the protocol thread. */
@@ -84,6 +85,7 @@ public final class PostTracker {
     this.calls = services.calls();
     this.followedChannels = services.followedChannels();
     this.queue = new PostQueue(store, messaging);
+    this.admission = new PostAdmission(scheduler, this::countUnsavedPosts);
   }
 
   /** Stores {@code requests} in order, and stops at the first that is refused. */
@@ -91,17 +93,25 @@ public final class PostTracker {
     String channelName = followedChannels.resolveName(name);
     Submission submission = new Submission(channelName, blindKeys(channelName, requests));
     int byteCount = countBatchBytes(requests);
-    CompletableFuture<Void> stored =
-        unstoredBytes.tryAcquire(byteCount)
-            ? calls
-                .<Void>submitCall(
-                    task -> queue.addTask(services.createLogGate(channelName), task),
-                    submission::storePosts)
-                .whenComplete((result, failure) -> unstoredBytes.release(byteCount))
-            : ProtocolCalls.createFailedFuture(
-                new BalticException(
-                    Reason.OVERLOADED,
-                    MAX_UNSTORED_BYTES + " bytes of posts are waiting for the disk"));
+    CompletableFuture<Void> stored;
+    if (!unstoredBytes.tryAcquire(byteCount)) {
+      stored = refusePosts(MAX_UNSTORED_BYTES + " bytes of posts are waiting for the disk");
+    } else if (!admission.tryAcquire(requests.size())) {
+      unstoredBytes.release(byteCount);
+      stored =
+          refusePosts("posts arrive faster than this device's CPU can save them; retry in 1 s");
+    } else {
+      stored =
+          calls
+              .<Void>submitCall(
+                  task -> queue.addTask(services.createLogGate(channelName), task),
+                  submission::storePosts)
+              .whenComplete(
+                  (result, failure) -> {
+                    unstoredBytes.release(byteCount);
+                    admission.release(submission.size());
+                  });
+    }
     stored =
         stored.whenComplete(
             (result, failure) -> {
@@ -117,6 +127,16 @@ public final class PostTracker {
             publishedStored,
             services.futures().publishWaitAfter(stored, publishedStored, submission.saved),
             () -> submission.get(requests.size() - 1)));
+  }
+
+  private static CompletableFuture<Void> refusePosts(String reason) {
+    return ProtocolCalls.createFailedFuture(new BalticException(Reason.OVERLOADED, reason));
+  }
+
+  private long countUnsavedPosts() {
+    return membership.getState() == Membership.State.CONNECTED
+        ? messaging.getUnsavedCounts().values().stream().mapToLong(Long::longValue).sum()
+        : 0;
   }
 
   private List<PostRequest> blindKeys(String channelName, List<PostRequest> requests) {
@@ -338,6 +358,7 @@ public final class PostTracker {
   /** Runs on the protocol thread. */
   public void onSaved(ChannelId channel, long postId, List<MemberId> holders) {
     savedCounts.merge(channel, 1L, Long::sum);
+    admission.onSaved();
     lastProgressMillis = scheduler.getTimeMillis();
     completeWaiters(channel, postId, holders);
   }
@@ -410,6 +431,7 @@ public final class PostTracker {
         if (store.getOutbox().getPendingChannels().isEmpty()) {
           lastProgressMillis = scheduler.getTimeMillis();
         }
+        admission.onPosted(size());
         boolean isAccepted = true;
         // After a refusal, a later post would overtake the refused one.
         for (int index = 0; index < size() && isAccepted; index++) {

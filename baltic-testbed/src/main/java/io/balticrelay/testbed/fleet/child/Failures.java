@@ -9,10 +9,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Makes a child's failures visible in its log and its exit code. */
 final class Failures {
-  /** The refusals that follow from the workload's own kills, unfollows and empty disks. */
+  /**
+   * The refusals that follow from the workload's own kills, unfollows, empty disks and post rate.
+   */
   private static final Set<BalticException.Reason> EXPECTED_REASONS =
       Set.of(
           BalticException.Reason.CLOSED,
+          BalticException.Reason.OVERLOADED,
           BalticException.Reason.NOT_FOLLOWED,
           BalticException.Reason.UNKNOWN_MESSAGE);
 
