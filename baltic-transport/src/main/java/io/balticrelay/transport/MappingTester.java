@@ -1,6 +1,7 @@
 package io.balticrelay.transport;
 
 import io.balticrelay.protocol.port.MappingState;
+import io.balticrelay.protocol.port.UplinkStatus;
 import io.balticrelay.transport.packet.BindingPacket;
 import io.balticrelay.transport.packet.ConnectionIds;
 import java.net.InetSocketAddress;
@@ -26,6 +27,11 @@ final class MappingTester {
   /** At any loss rate, the main socket gets this many responses first in under 1 of 256 tests. */
   private static final int CONTROL_COUNT = 8;
 
+  private static final int OVERLOAD_LOSS_PERCENT = 25;
+  private static final int OVERLOAD_QUEUE_MILLIS = 1000;
+  private static final long OVERLOAD_MEMORY_MICROS = 20_000_000;
+  private static final long OVERLOAD_INTERVAL_MICROS = 4_000_000;
+
   private enum Step {
     /** The new socket sends its only packets, and learns its external port. */
     OPEN,
@@ -37,6 +43,8 @@ final class MappingTester {
 
   private final PacedTransport transport;
   private final Map<Long, Test> testsById = new HashMap<>();
+  private long overloadEndMicros;
+  private long responseMicros;
 
   MappingTester(PacedTransport transport) {
     this.transport = transport;
@@ -59,6 +67,9 @@ final class MappingTester {
 
   void onPacket(BindingPacket packet, Network.Socket socket, InetSocketAddress source) {
     if (ConnectionIds.isAcceptor(packet.receiverId())) {
+      if (!admitRequest()) {
+        return;
+      }
       transport.sendPacket(
           new BindingPacket(
               ConnectionIds.toPeerId(packet.receiverId()),
@@ -72,6 +83,24 @@ final class MappingTester {
     if (test != null) {
       test.onResponse(packet, socket);
     }
+  }
+
+  /**
+   * A response to a member that redials a silent contact draws its whole handshake. Those of all
+   * members would keep an overloaded contact silent, so it answers few.
+   */
+  private boolean admitRequest() {
+    long nowMicros = transport.network.getTimeMicros();
+    UplinkStatus uplink = transport.uplink.getStatus();
+    if (uplink.lossPercent() >= OVERLOAD_LOSS_PERCENT / (nowMicros < overloadEndMicros ? 3 : 1)
+        || uplink.queueMillis() >= OVERLOAD_QUEUE_MILLIS) {
+      overloadEndMicros = nowMicros + OVERLOAD_MEMORY_MICROS;
+    }
+    if (nowMicros < overloadEndMicros && nowMicros < responseMicros + OVERLOAD_INTERVAL_MICROS) {
+      return false;
+    }
+    responseMicros = nowMicros;
+    return true;
   }
 
   private final class Test {

@@ -38,6 +38,9 @@ final class Contact {
   /** Whether the latest dial on the present network has not succeeded. */
   boolean isSuspected;
 
+  /** Whether the latest connection has used UDP. */
+  boolean hasUsedUdp;
+
   long dialMillis = -1;
   long replyMillis = -1;
   long retryMillis;

@@ -10,17 +10,40 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.balticrelay.protocol.identity.DeviceClass;
 import io.balticrelay.protocol.overlay.NatType;
+import io.balticrelay.testbed.workload.AccessLink;
 import io.balticrelay.testbed.workload.Event;
 import io.balticrelay.testbed.workload.LocalNetwork;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Links without a contact or a relay, and behind NATs that keep their mappings for minutes. */
 class ContactOutageTest {
+  /** The handshakes of all members would fill the slow uplink, so that the contact stays silent. */
+  @Test
+  void redialsDoNotKeepASlowContactOverloaded() {
+    Scenario scenario = new Scenario("slow contact", 1, 130);
+    scenario.addLaptop(NatType.PUBLIC);
+    int slow = scenario.addLaptop(NatType.PUBLIC);
+    addLaptops(scenario, 150);
+    scenario.addPause(0, 30, slow);
+    scenario.addEvent(new Event.LinkChange(0, slow, new AccessLink(100, 0.08, 10, 0)));
+
+    try (Simulation simulation = createSimulation(scenario)) {
+      runUntil(simulation, 100);
+      long startBytes = simulation.getDevice(slow).getHost().getReceivedBytes();
+      runUntil(simulation, 130);
+
+      assertThat((simulation.getDevice(slow).getHost().getReceivedBytes() - startBytes) / 30)
+          .as("the bytes a second that reach the contact")
+          .isLessThan(30_000);
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
   void repairsFromThePassiveViewWhenAllContactsAndAThirdOfTheMembersVanish(long seed) {
