@@ -29,7 +29,8 @@ wait at saturated sources, and the delay is theirs. The window then starved the 
   quartile, a rate near the peak, and it is released by time alone.
 - **Wrong guess: a new link's hidden queue can be estimated.** The old correction took a phone's longer path (101 ms against 71) for a
   queue, for ever, and one return ran at a tenth of its rate. Links now count only after they have delivered without a queue.
-- **Releasing the budget in one step** to three times its size overshot by 100 ms. It doubles every four latencies.
+- **Releasing the budget in one step** to three times its size overshot by 100 ms. It doubles in six latencies, and then ever faster. The queue test failed on 4, 1 and 0 of 24
+  other seeds with four, five and six.
 - **A request counts only up to its source's depth.** One range of 128 KiB was a slow phone's whole budget, while it waited at the source.
 
 ## Aligned spans
@@ -38,6 +39,17 @@ A response ends at a stored signature, and a log that was itself fetched has one
 eight times that long. A source at 0.2 Mbit/s then held a feed for 30 s, the reorder buffer filled, and the end game fetched the span again.
 Aligned spans need no overlap. Alone they gained no time (above). With slow sources last, fetched messages that were not stored fell from
 4.3% to 2.4% (seed 11). Estimating a short span at a whole range, where the source had all signatures, collapsed the rate; spans now have that length.
+
+**Spans end at multiples of a power of two.** The remaining duplicates came from returning devices as sources, each with its signatures
+where its own requests had ended. They cost phones on 12 to 20 Mbit/s 5 to 6 s. This change alone: fetched messages exceed stored ones by
+0.03% in place of 2.8%, and the mean excess is 12.5 s in place of 13.4 (seed 11, with the real punching changes).
+
+## Sources
+
+Candidates are ranked by their uplink class, and an online phone has none, because it has never measured it. In `mass-return` (seed 41)
+those 45 phones, a sixth of all uplinks, served nothing while every other source was saturated: `catch_up_s` p99 was 58 s. An unknown
+class now ranks as 16 to 32 Mbit/s. In a variant of two thirds the devices and a third of the backlog, excess p50 / p99 went from
+10.0 / 18.0 s to 6.1 / 11.7 s; one class higher gave the same. Keeping cone devices off saturated public members was not kept: they take only 2% of those bytes.
 
 ## Evidence
 

@@ -165,6 +165,32 @@ class CatchUpTest {
     assertThat(phone.getCounter("fetched_messages")).isLessThan(12_200);
   }
 
+  /** A device that has fetched a feed has a signature only at the end of each response. */
+  @Test
+  void fetchesFeedAboutOnceFromDevicesThatHaveFetchedIt() {
+    FakeAuthenticator author = FakeAuthenticator.createForIndex(100, fleet.scheduler);
+    VerifiedRange last = null;
+    for (int index = 0; index < 10_000; index++) {
+      last = fleet.extendFeed(author, last, 1, 1024).get(0);
+      FakeFleet.storeRanges(laptops, List.of(last));
+    }
+    List<FakeDevice> sources = new ArrayList<>(laptops.subList(0, 1));
+    for (int bytesPerMilli : new int[] {1_300, 2_500, 4_100}) {
+      FakeDevice source = fleet.addFollower(DeviceClass.PHONE);
+      fleet.linkToAll(source, laptops);
+      laptops.forEach(laptop -> laptop.findLink(source).bulkBytesPerMilli = bytesPerMilli);
+      sources.add(source);
+    }
+    fleet.advanceTime(5_000);
+    fleet.linkToAll(phone, sources);
+    sources.forEach(source -> source.findLink(phone).bulkBytesPerMilli = 250);
+
+    fleet.advanceTime(20_000);
+
+    assertCaughtUp(phone, laptops.get(0));
+    assertThat(phone.getCounter("fetched_messages")).isLessThan(10_300);
+  }
+
   /** The slow source would hold the feed for longer than the others need to fill the buffer. */
   @Test
   void requestsLittleFromSourceThatIsFarSlowerThanTheOthers() {
