@@ -10,10 +10,12 @@ import io.balticrelay.cli.device.DoctorCommand;
 import io.balticrelay.cli.device.HistoryCommand;
 import io.balticrelay.cli.device.InviteCommand;
 import io.balticrelay.cli.device.NodeCommand;
+import io.balticrelay.cli.device.NotifyCommand;
 import io.balticrelay.cli.device.PostCommand;
 import io.balticrelay.cli.device.PostsCommand;
 import io.balticrelay.cli.device.RetireCommand;
 import io.balticrelay.cli.device.StatusCommand;
+import io.balticrelay.cli.device.SyncCommand;
 import io.balticrelay.cli.device.TailCommand;
 import io.balticrelay.cli.http.Version;
 import io.balticrelay.cli.testbed.TestbedCommands;
@@ -48,6 +50,8 @@ final class BalticCommand {
         new StatusCommand(),
         new DoctorCommand(),
         new RetireCommand(),
+        new SyncCommand(),
+        new NotifyCommand(),
         new ControlCommands.Follow(),
         new ControlCommands.Unfollow(),
         new ControlCommands.Connect(),

@@ -96,6 +96,7 @@ class CommandOutcomeIT {
         "follow --data phone yard",
         "unfollow --data phone yard",
         "metered --data phone false",
+        "sync --data phone",
         "release --data phone",
         "forget-backlog --data phone crew",
         "invite create --data phone");
@@ -110,7 +111,18 @@ class CommandOutcomeIT {
     assertOutputFailures("invite complete --data contact " + answer, "disconnect --data phone");
     fleet.runSuccessfully("post", "--data", "phone", "--wait", "stored", CHANNEL, "unsaved");
     assertOutputFailures("posts --data phone", "connect --data phone");
+    assertNotifyFails(phone);
+
     assertThat(testedCommands).containsAll(listDeviceCommands());
+  }
+
+  private void assertNotifyFails(Node phone) throws Exception {
+    try (WebhookServer webhook = new WebhookServer()) {
+      String commandLine = "notify --data phone crew --once --webhook " + webhook.getUrl();
+      fleet.runSuccessfully(commandLine.split(" "));
+      phone.client().saveMessage(CHANNEL, "gate 5".getBytes(UTF_8));
+      assertOutputFailures(commandLine);
+    }
   }
 
   /** Omits {@code node run}, which prints only to standard error, and the testbed. */

@@ -8,6 +8,7 @@ import io.balticrelay.protocol.identity.Revocation;
 import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.sync.Digest;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.ServiceLoader;
 import java.util.concurrent.CompletableFuture;
@@ -191,6 +192,34 @@ public abstract class BalticNode implements AutoCloseable {
    * the node keeps serving them while other members may depend on its copy.
    */
   public abstract CompletableFuture<Void> unfollowChannel(String channel);
+
+  /**
+   * Unfollows {@code channel}, and deletes its messages once three other members have acknowledged
+   * them. The device then is no holder of it, as after {@link ChannelOptions#withMaxBytes}.
+   *
+   * @return false if messages are left at the timeout. The node continues until it stops, or until
+   *     the channel is followed again.
+   */
+  public abstract CompletableFuture<Boolean> evictChannel(String channel, Duration timeout);
+
+  /**
+   * Goes online, and completes once every channel that is neither paused nor on demand has caught
+   * up and every own post is saved, or else at the timeout. The node stays online.
+   */
+  public abstract CompletableFuture<SyncResult> syncChannels(Duration timeout);
+
+  /**
+   * The state at the end of {@link #syncChannels}.
+   *
+   * @param isCaughtUp false also while a log is unreadable, and may have uncounted posts
+   * @param missingCount the messages that peers have announced and this device lacks
+   * @param unsavedCount the own posts that are not yet saved
+   */
+  public record SyncResult(boolean isCaughtUp, long missingCount, long unsavedCount) {
+    public boolean isComplete() {
+      return isCaughtUp && unsavedCount == 0;
+    }
+  }
 
   /**
    * Reconciles the application's own state, beside the messages, with the followers of {@code

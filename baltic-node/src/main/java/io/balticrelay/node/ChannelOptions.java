@@ -7,16 +7,24 @@ import org.jspecify.annotations.Nullable;
 /** How a device follows a channel. Immutable. An option that is not set keeps its earlier value. */
 public final class ChannelOptions {
   /** Sets no option. */
-  public static final ChannelOptions DEFAULT = new ChannelOptions(false, null, null);
+  public static final ChannelOptions DEFAULT = new ChannelOptions(false, null, null, null);
+
+  /** The lowest positive value of {@link #withMaxBytes}. */
+  public static final long MIN_MAX_BYTES = 8 << 20;
 
   private static final long MAX_SINCE_LEAD_MILLIS = 86_400_000;
 
   private final boolean isExactName;
   private final @Nullable FetchPriority priority;
   private final @Nullable Long sinceMillis;
+  private final @Nullable Long maxBytes;
 
   private ChannelOptions(
-      boolean isExactName, @Nullable FetchPriority priority, @Nullable Long sinceMillis) {
+      boolean isExactName,
+      @Nullable FetchPriority priority,
+      @Nullable Long sinceMillis,
+      @Nullable Long maxBytes) {
+    this.maxBytes = maxBytes;
     this.sinceMillis = sinceMillis;
     this.isExactName = isExactName;
     this.priority = priority;
@@ -27,7 +35,7 @@ public final class ChannelOptions {
    * now normalized or refused. While it is followed, every call accepts that name.
    */
   public ChannelOptions withExactName() {
-    return new ChannelOptions(true, priority, sinceMillis);
+    return new ChannelOptions(true, priority, sinceMillis, maxBytes);
   }
 
   /**
@@ -35,7 +43,7 @@ public final class ChannelOptions {
    */
   public ChannelOptions withPriority(FetchPriority priority) {
     return new ChannelOptions(
-        isExactName, Objects.requireNonNull(priority, "priority"), sinceMillis);
+        isExactName, Objects.requireNonNull(priority, "priority"), sinceMillis, maxBytes);
   }
 
   /**
@@ -47,7 +55,25 @@ public final class ChannelOptions {
     if (sinceMillis < 0) {
       throw new IllegalArgumentException("since must not be negative, got " + sinceMillis);
     }
-    return new ChannelOptions(isExactName, priority, sinceMillis);
+    return new ChannelOptions(isExactName, priority, sinceMillis, maxBytes);
+  }
+
+  /**
+   * Keeps, persistently, only the newest {@code maxBytes} of the channel on this device, or all
+   * with 0. The device then is no holder of the channel, also after the limit is removed. It evicts
+   * what it held before once three other members have acknowledged that.
+   */
+  public ChannelOptions withMaxBytes(long maxBytes) {
+    if (maxBytes != 0 && maxBytes < MIN_MAX_BYTES) {
+      throw new IllegalArgumentException(
+          "max_bytes must be 0 or at least " + MIN_MAX_BYTES + ", got " + maxBytes);
+    }
+    return new ChannelOptions(isExactName, priority, sinceMillis, maxBytes);
+  }
+
+  /** Returns null if the option is not set. */
+  public @Nullable Long getMaxBytes() {
+    return maxBytes;
   }
 
   /** Throws {@link IllegalArgumentException} if {@code since} would exclude future messages. */

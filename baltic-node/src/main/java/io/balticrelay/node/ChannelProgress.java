@@ -41,7 +41,24 @@ public record ChannelProgress(
     List<MemberId> lazyPeers,
     ChannelAccess access,
     boolean isLogUnreadable,
-    int expiredOfferCount) {
+    int expiredOfferCount,
+    Budget budget) {
+
+  /**
+   * A channel's use of the disk, and its limits.
+   *
+   * @param storedBytes the size of the channel's log and indexes
+   * @param maxBytes the value of {@link ChannelOptions#withMaxBytes}
+   * @param isLimited whether the device is no holder, because of a limit or {@code ON_DEMAND}
+   * @param isHandingOver whether an eviction or a retirement needs three other holders first
+   * @param limitedPeerCount the neighbors in the channel that are limited, and so save no post
+   */
+  public record Budget(
+      long storedBytes,
+      long maxBytes,
+      boolean isLimited,
+      boolean isHandingOver,
+      int limitedPeerCount) {}
 
   /** The progress of a channel without expired offers. */
   public ChannelProgress(
@@ -72,7 +89,8 @@ public record ChannelProgress(
         lazyPeers,
         access,
         isLogUnreadable,
-        0);
+        0,
+        new Budget(0, 0, false, false, 0));
   }
 
   /** The progress of a channel whose log is readable. */

@@ -54,7 +54,10 @@ public final class HistoryQuery {
     return new HistoryQuery(before, limit, maxPayloadBytes, includesPreview);
   }
 
-  /** Includes the verified messages whose predecessors have not arrived. */
+  /**
+   * Includes the verified messages whose predecessors have not arrived. In a channel that is on
+   * demand or has evicted messages, it fetches what the page lacks from a peer.
+   */
   public HistoryQuery withPreview() {
     return new HistoryQuery(before, limit, maxPayloadBytes, true);
   }

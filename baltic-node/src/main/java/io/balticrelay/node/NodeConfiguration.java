@@ -13,7 +13,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -21,14 +20,18 @@ import java.util.stream.Collectors;
 import org.slf4j.LoggerFactory;
 
 /**
- * The files {@code channels}, {@code priorities}, {@code since}, {@code contacts} and {@code
- * added-contacts} in {@code identity/}, which survive the loss of the store. Each is UTF-8 text
- * with one entry per line.
+ * The files {@code channels}, {@code priorities}, {@code since}, {@code max-bytes}, {@code
+ * contacts} and {@code added-contacts} in {@code identity/}, which survive the loss of the store.
+ * Each is UTF-8 text with one entry per line.
  */
 public final class NodeConfiguration {
+  /** Below {@link ChannelOptions#MIN_MAX_BYTES}, so that tests can evict few messages. */
+  private static final long MIN_STORED_MAX_BYTES = 4_096;
+
   private final Path channelsFile;
   private final Path prioritiesFile;
   private final Path sinceFile;
+  private final Path maxBytesFile;
   private final Path contactsFile;
   private final Path addedContactsFile;
 
@@ -37,6 +40,7 @@ public final class NodeConfiguration {
     channelsFile = identityDirectory.resolve("channels");
     prioritiesFile = identityDirectory.resolve("priorities");
     sinceFile = identityDirectory.resolve("since");
+    maxBytesFile = identityDirectory.resolve("max-bytes");
     contactsFile = identityDirectory.resolve("contacts");
     addedContactsFile = identityDirectory.resolve("added-contacts");
   }
@@ -65,6 +69,24 @@ public final class NodeConfiguration {
     writeOptions(sinceFile, sinceMillis);
   }
 
+  /** Returns the limits on the channels' files, by channel name. */
+  public Map<String, Long> readMaxBytes() throws IOException {
+    return readOptions(maxBytesFile, NodeConfiguration::parseMaxBytes);
+  }
+
+  private static long parseMaxBytes(String text) {
+    long maxBytes = Long.parseLong(text);
+    if (maxBytes < MIN_STORED_MAX_BYTES) {
+      throw new IllegalArgumentException(
+          "max_bytes must be at least " + MIN_STORED_MAX_BYTES + ", got " + text);
+    }
+    return maxBytes;
+  }
+
+  public void writeMaxBytes(Map<String, Long> maxBytes) {
+    writeOptions(maxBytesFile, maxBytes);
+  }
+
   private <T> Map<String, T> readOptions(Path file, Function<String, T> parser) throws IOException {
     Map<String, T> options = new TreeMap<>();
     List<String> channels = readChannels();
@@ -82,27 +104,29 @@ public final class NodeConfiguration {
   }
 
   /**
-   * Parses {@code high}, {@code normal} or {@code paused}.
+   * Parses {@code high}, {@code normal}, {@code paused} or {@code on-demand}.
    *
    * @throws IllegalArgumentException for any other text
    */
   public static FetchPriority parsePriority(String text) {
-    try {
-      return FetchPriority.valueOf(text.toUpperCase(Locale.ROOT));
-    } catch (IllegalArgumentException e) {
-      throw new IllegalArgumentException(
-          "priority must be high, normal or paused, got '" + text + "'", e);
+    for (FetchPriority priority : FetchPriority.values()) {
+      if (priority.formatName().equalsIgnoreCase(text)) {
+        return priority;
+      }
     }
+    throw new IllegalArgumentException(
+        "priority must be high, normal, paused or on-demand, got '" + text + "'");
   }
 
   public void writePriorities(Map<String, FetchPriority> priorities) {
-    writeOptions(prioritiesFile, priorities);
+    Map<String, String> names = new TreeMap<>();
+    priorities.forEach((channel, priority) -> names.put(channel, priority.formatName()));
+    writeOptions(prioritiesFile, names);
   }
 
   private static void writeOptions(Path file, Map<String, ?> options) {
     List<String> lines = new ArrayList<>();
-    options.forEach(
-        (name, value) -> lines.add(String.valueOf(value).toLowerCase(Locale.ROOT) + " " + name));
+    options.forEach((name, value) -> lines.add(value + " " + name));
     writeEntries(file, lines);
   }
 

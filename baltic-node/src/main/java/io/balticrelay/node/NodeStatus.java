@@ -50,7 +50,18 @@ public record NodeStatus(
     Map<ChannelId, Long> unfollowedUnsavedCounts,
     List<ChannelId> uncountedChannels,
     boolean isRetiring,
-    List<ChannelId> unconfirmedChannels) {
+    List<ChannelId> unconfirmedChannels,
+    Traffic traffic) {
+
+  /**
+   * The IP bytes since the node started, and those of them while it was metered. The headers of TCP
+   * are estimated.
+   */
+  public record Traffic(
+      long receivedBytes, long sentBytes, long meteredReceivedBytes, long meteredSentBytes) {
+    public static final Traffic NONE = new Traffic(0, 0, 0, 0);
+  }
+
   /** The constructor of release 0.1.0. */
   public NodeStatus(
       MemberId id,
@@ -82,6 +93,7 @@ public record NodeStatus(
         Map.of(),
         List.of(),
         false,
-        List.of());
+        List.of(),
+        Traffic.NONE);
   }
 }

@@ -229,6 +229,10 @@ public final class LogFixture {
     }
   }
 
+  public void markCache(String channel) throws IOException, InterruptedException {
+    updateStore(store -> store.markCache(ChannelId.fromName(channel)));
+  }
+
   private void updateLogs(String[] channels, BiConsumer<String, ChannelLog> update)
       throws IOException, InterruptedException {
     updateStore(

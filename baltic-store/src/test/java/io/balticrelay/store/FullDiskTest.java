@@ -41,6 +41,17 @@ class FullDiskTest {
   }
 
   @Test
+  void leavesTheLastSpaceToOwnPosts() throws IOException {
+    store.restartStore();
+    store.disk.capacityBytes += 10_000;
+
+    assertThatThrownBy(() -> store.appendChain(feed.subList(10, 11)))
+        .hasMessageContaining("the disk is full");
+    store.store.getOutbox().addPost(CHANNEL, feed.get(10).post());
+    assertThat(store.syncStore()).isNull();
+  }
+
+  @Test
   void storesStateOnFullDiskAndKeepsItsSpaceFromMessages() throws IOException {
     store.store.getChannelState(CHANNEL).writeValue("evidence", new byte[] {1});
     assertThat(store.syncStore()).isNull();

@@ -77,6 +77,18 @@ final class ApiClient {
     return readJson(createRequest(method, target));
   }
 
+  /** Posts to a {@code path} that takes {@code timeout_ms}. */
+  JsonNode postWithTimeout(String path, int timeoutSeconds) throws IOException {
+    if (timeoutSeconds < 0 || timeoutSeconds > 3_600) {
+      throw new IllegalArgumentException(
+          "--timeout-s must be from 0 to 3600, got " + timeoutSeconds);
+    }
+    HttpURLConnection request =
+        createRequest("POST", path + "?timeout_ms=" + timeoutSeconds * 1_000);
+    request.setReadTimeout(RESPONSE_TIMEOUT_MILLIS + timeoutSeconds * 1_000);
+    return readJson(request);
+  }
+
   JsonNode postText(String target, String text) throws IOException {
     HttpURLConnection request = createRequest("POST", target);
     writeBody(request, text.getBytes(StandardCharsets.UTF_8));
@@ -209,6 +221,26 @@ final class ApiClient {
     if (status == 400 || status == 413 || status == 422) {
       throw new IllegalArgumentException(message);
     }
-    return new IOException(message + " (HTTP " + status + ")");
+    String text = message + " (HTTP " + status + ")";
+    return status == HttpURLConnection.HTTP_GONE
+        ? new GoneException(text, error.path("cursor").textValue())
+        : new IOException(text);
+  }
+
+  /** A stream cannot continue from the requested position. */
+  static final class GoneException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    private final @Nullable String resumeCursor;
+
+    GoneException(String message, @Nullable String resumeCursor) {
+      super(message);
+      this.resumeCursor = resumeCursor;
+    }
+
+    /** Returns the cursor after the gap, or null if the position is of another log. */
+    @Nullable String getResumeCursor() {
+      return resumeCursor;
+    }
   }
 }

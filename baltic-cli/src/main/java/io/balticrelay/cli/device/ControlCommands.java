@@ -51,8 +51,9 @@ public final class ControlCommands {
 
     @Option(
         names = "--priority",
-        paramLabel = "high|normal|paused",
-        description = "The order in which backlogs are fetched. A paused channel stays readable.")
+        paramLabel = "high|normal|paused|on-demand",
+        description =
+            "The order in which backlogs are fetched. A paused channel stays readable. One that is on demand gets no messages, and pages from peers.")
     @Nullable String priority;
 
     @Option(
@@ -60,6 +61,13 @@ public final class ControlCommands {
         paramLabel = "EPOCH_MS",
         description = "The oldest history to fetch; 0 for all. A lower value extends the history.")
     @Nullable String since;
+
+    @Option(
+        names = "--max-bytes",
+        paramLabel = "N",
+        description =
+            "Keep only the newest N bytes, at least 8388608; 0 for all. The device stops being a holder of the channel for good.")
+    @Nullable String maxBytes;
 
     @Override
     String callNode(ApiClient client) throws IOException {
@@ -69,7 +77,8 @@ public final class ControlCommands {
               + "?exact="
               + isExactName
               + ApiClient.formatParameter("priority", priority)
-              + ApiClient.formatParameter("since", since));
+              + ApiClient.formatParameter("since", since)
+              + ApiClient.formatParameter("max_bytes", maxBytes));
       return "following " + channel;
     }
   }
@@ -77,14 +86,38 @@ public final class ControlCommands {
   /** {@code baltic unfollow}. */
   @Command(
       name = "unfollow",
-      description = "Stop following a channel. Its messages stay on the disk.",
+      description = "Stop following a channel. Without --evict, its messages stay on the disk.",
       footer = {"", "Example:", "  baltic unfollow --data phone1 crew"})
   public static final class Unfollow extends ControlCommand {
     @Parameters(paramLabel = "CHANNEL", description = "The channel's name.")
     String channel = "";
 
+    @Option(
+        names = "--evict",
+        description = "Delete the messages once three other members have acknowledged them.")
+    boolean evictsMessages;
+
+    @Option(
+        names = "--timeout-s",
+        paramLabel = "N",
+        description =
+            "With --evict: exit with 1 after this time; the node continues. Default: ${DEFAULT-VALUE}.")
+    int timeoutSeconds = 600;
+
     @Override
     String callNode(ApiClient client) throws IOException {
+      if (evictsMessages) {
+        if (!client
+            .postWithTimeout(ApiClient.getChannelPath(channel) + "/evict", timeoutSeconds)
+            .path("evicted")
+            .asBoolean()) {
+          throw new IOException(
+              "not following "
+                  + channel
+                  + ", but its messages stay until three other members have acknowledged them");
+        }
+        return "evicted " + channel;
+      }
       client.sendRequest("DELETE", ApiClient.getChannelPath(channel));
       return "not following " + channel;
     }

@@ -55,6 +55,7 @@ final class StatusChecks {
                   "The node retries. If this lasts, see the storage checks.")
               : checkChannel(channel.getKey(), channel.getValue()));
       checkAccess(channel.getKey(), channel.getValue()).ifPresent(findings::add);
+      findings.addAll(checkLimits(channel.getKey(), channel.getValue()));
       long expiredOfferCount = channel.getValue().path("expiredOfferCount").asLong();
       if (expiredOfferCount > 0) {
         findings.add(
@@ -257,13 +258,51 @@ final class StatusChecks {
         });
   }
 
+  /** Returns false for a channel that is paused or on demand. */
+  static boolean isFetched(JsonNode progress) {
+    return !List.of("paused", "on-demand").contains(progress.path("priority").asText());
+  }
+
+  /** Returns what a limit of this device or of its peers delays. */
+  private static List<Finding> checkLimits(String name, JsonNode progress) {
+    List<Finding> findings = new ArrayList<>();
+    int peerCount = progress.path("eagerPeers").size() + progress.path("lazyPeers").size();
+    int limitedCount = progress.path("limitedPeerCount").asInt();
+    if (progress.path("unsavedCount").asLong() > 0
+        && limitedCount > 0
+        && peerCount - limitedCount < HOLDER_COUNT) {
+      findings.add(
+          Finding.createWarning(
+              "limited",
+              name
+                  + ": "
+                  + limitedCount
+                  + " of "
+                  + peerCount
+                  + " peers have max_bytes or on-demand, and save no post",
+              "Keep three members online that have no limit on this channel."));
+    }
+    long maxBytes = progress.path("maxBytes").asLong();
+    if (maxBytes > 0
+        && progress.path("storedBytes").asLong() > maxBytes
+        && (progress.path("handingOver").asBoolean()
+            || progress.path("unsavedCount").asLong() > 0)) {
+      findings.add(
+          Finding.createWarning(
+              "limit",
+              name + ": " + progress.path("storedBytes") + " bytes exceed max_bytes of " + maxBytes,
+              "Eviction waits until three other members have acknowledged the earlier messages and each own post."));
+    }
+    return findings;
+  }
+
   private static Finding checkChannel(String name, JsonNode progress) {
     String message = name + ": " + progress.path("messageCount") + " messages";
     if (progress.path("caughtUp").asBoolean()) {
       return Finding.createOk("channel", message + ", caught up");
     }
-    if (progress.path("priority").asText().equals("paused")) {
-      return Finding.createOk("channel", message + ", paused");
+    if (!isFetched(progress)) {
+      return Finding.createOk("channel", message + ", " + progress.path("priority").asText());
     }
     return progress.path("syncState").asText().equals("behind")
         ? Finding.createWarning(

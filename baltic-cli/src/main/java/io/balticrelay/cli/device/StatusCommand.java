@@ -33,7 +33,7 @@ public final class StatusCommand implements Callable<Integer> {
   @Option(
       names = "--wait",
       description =
-          "First wait until every channel has caught up or is paused, with a progress bar.")
+          "First wait until every channel has caught up or is paused or on demand, with a progress bar.")
   boolean awaitsCatchUp;
 
   @Option(
@@ -96,9 +96,7 @@ public final class StatusCommand implements Callable<Integer> {
         .path("channels")
         .valueStream()
         .allMatch(
-            channel ->
-                channel.path("caughtUp").asBoolean()
-                    || channel.path("priority").asText().equals("paused"));
+            channel -> channel.path("caughtUp").asBoolean() || !StatusChecks.isFetched(channel));
   }
 
   private static void printStatus(JsonNode status) {
@@ -118,7 +116,14 @@ public final class StatusCommand implements Callable<Integer> {
           attachments.path("pinnedBytes").asLong() >> 20,
           attachments.path("cacheBytes").asLong() >> 20);
     }
-    String channelFormat = "%10s %10s %8s %8s  %-7s  %-8s  %s%n";
+
+    System.out.printf(
+        "traffic: %s bytes received and %s sent; metered: %s and %s%n",
+        status.path("receivedBytes"),
+        status.path("sentBytes"),
+        status.path("meteredReceivedBytes"),
+        status.path("meteredSentBytes"));
+    String channelFormat = "%10s %10s %8s %8s  %-7s  %-9s  %s%n";
     System.out.printf(
         "%n" + channelFormat,
         "MESSAGES",

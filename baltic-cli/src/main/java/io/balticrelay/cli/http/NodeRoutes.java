@@ -14,6 +14,7 @@ import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.membership.Membership;
 import io.balticrelay.protocol.message.MessageHeader;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The routes that control and describe the node. */
 final class NodeRoutes {
+  private static final int DEFAULT_TIMEOUT_MILLIS = 25_000;
+  private static final int MAX_TIMEOUT_MILLIS = 3_600_000;
+
   private final BalticNode node;
   private final ReadBudget budget;
 
@@ -46,7 +50,20 @@ final class NodeRoutes {
     RetentionRoutes.addRoutes(node, router);
     PrivateChannelRoutes.addRoutes(node, router);
     String channelPath = "/v1/channels/{channel}";
-    router.addRoute("PUT", channelPath + "?exact&priority&since", this::followChannel);
+    router.addRoute("PUT", channelPath + "?exact&priority&since&max_bytes", this::followChannel);
+    router.addRoute(
+        "POST",
+        channelPath + "/evict?timeout_ms",
+        (exchange, path) ->
+            exchange.sendJsonWhenComplete(
+                node.evictChannel(path.get(0), getTimeout(exchange))
+                    .thenApply(isEvicted -> Map.of("evicted", isEvicted))));
+    router.addRoute(
+        "POST",
+        "/v1/sync?timeout_ms",
+        (exchange, path) ->
+            exchange.sendJsonWhenComplete(
+                node.syncChannels(getTimeout(exchange)).thenApply(NodeRoutes::describeSync)));
     router.addRoute(
         "DELETE",
         channelPath,
@@ -109,11 +126,27 @@ final class NodeRoutes {
     if (sinceMillis >= 0) {
       options = options.withSince(sinceMillis);
     }
+    long maxBytes = exchange.getLongParameter("max_bytes", -1, MessageHeader.MAX_CLOCK);
+    if (maxBytes >= 0) {
+      options = options.withMaxBytes(maxBytes);
+    }
     String priority = exchange.getParameter("priority");
     if (priority != null) {
       options = options.withPriority(NodeConfiguration.parsePriority(priority));
     }
     exchange.sendEmptyWhenComplete(node.followChannel(pathParameters.get(0), options));
+  }
+
+  private static Duration getTimeout(Exchange exchange) {
+    return Duration.ofMillis(
+        exchange.getLongParameter("timeout_ms", DEFAULT_TIMEOUT_MILLIS, MAX_TIMEOUT_MILLIS));
+  }
+
+  private static Map<String, Object> describeSync(BalticNode.SyncResult result) {
+    return Json.createObject(
+        "caughtUp", result.isCaughtUp(),
+        "missingCount", result.missingCount(),
+        "unsavedCount", result.unsavedCount());
   }
 
   private static void sendText(Exchange exchange, String name, CompletableFuture<String> text) {
@@ -172,6 +205,14 @@ final class NodeRoutes {
         status.pendingHandshakeCount(),
         "metered",
         status.isMetered(),
+        "receivedBytes",
+        status.traffic().receivedBytes(),
+        "sentBytes",
+        status.traffic().sentBytes(),
+        "meteredReceivedBytes",
+        status.traffic().meteredReceivedBytes(),
+        "meteredSentBytes",
+        status.traffic().meteredSentBytes(),
         "revoked",
         status.isRevoked(),
         "duplicateIdentityReporter",
@@ -247,7 +288,12 @@ final class NodeRoutes {
         "caughtUp", progress.isCaughtUp(),
         "syncState", progress.syncState(),
         "confirmedAgeMillis", progress.confirmedAgeMillis(),
-        "priority", progress.priority(),
+        "priority", progress.priority().formatName(),
+        "storedBytes", progress.budget().storedBytes(),
+        "maxBytes", progress.budget().maxBytes(),
+        "limited", progress.budget().isLimited(),
+        "handingOver", progress.budget().isHandingOver(),
+        "limitedPeerCount", progress.budget().limitedPeerCount(),
         "access", progress.access(),
         "eagerPeers", progress.eagerPeers(),
         "lazyPeers", progress.lazyPeers());

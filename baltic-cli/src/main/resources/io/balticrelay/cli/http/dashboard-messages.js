@@ -145,6 +145,9 @@ function describeChannelProblem(status) {
   if (isDetached(view)) {
     return "Too many newer messages have arrived to list them here. Go back to the live messages, and page back from there.";
   }
+  if (status.priority === "on-demand" && status.access === "readable") {
+    return "On demand: these messages come from a peer. Select the channel again for newer ones.";
+  }
   const missingText = `Catching up. Messages that are still missing from this history: ${status.missingCount.toLocaleString()}`;
   return ACCESS_TEXTS[status.access]?.detail ?? (status.syncState === "behind" && status.priority !== "paused" ? missingText : "");
 }

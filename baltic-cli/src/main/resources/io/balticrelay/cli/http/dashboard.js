@@ -29,21 +29,25 @@ function createChannelRow(name) {
     Object.assign(createButton(createChannelLabel(name), () => selectChannel(name)), { title: name }),
     "",
     "",
+    "",
     // The second click of a double click may land on the row that has moved up.
     createButton("Unfollow", (event) => event.detail > 1 || callApi("DELETE", getChannelPath(name))),
   );
 }
 
+const formatMebibytes = (byteCount) => (byteCount / 2 ** 20).toLocaleString(undefined, { maximumFractionDigits: 1 });
+
 function updateChannelRow(row, name) {
-  const { messageCount, missingCount, syncState, priority, access } = nodeStatus.channels[name];
+  const { messageCount, missingCount, syncState, priority, access, storedBytes, maxBytes } = nodeStatus.channels[name];
+  setText(row.cells[3], `${formatMebibytes(storedBytes)}${maxBytes > 0 ? ` of ${formatMebibytes(maxBytes)}` : ""} MiB`);
   row.cells[0].firstChild.ariaCurrent = String(name === getSelectedChannel());
   setText(row.cells[1], messageCount?.toLocaleString() ?? "?");
   if (access !== "readable") {
     row.cells[2].replaceChildren(createElement("span", { className: "unreadable" }, ACCESS_TEXTS[access].label));
   } else if (syncState === "current") {
     row.cells[2].replaceChildren(createElement("span", { className: "caught-up" }, "caught up"));
-  } else if (priority === "paused") {
-    row.cells[2].replaceChildren("paused");
+  } else if (priority === "paused" || priority === "on-demand") {
+    row.cells[2].replaceChildren(priority);
   } else if (missingCount > 0) {
     const progress = createElement("progress", { max: messageCount + missingCount, value: messageCount });
     row.cells[2].replaceChildren(progress, `${missingCount.toLocaleString()} missing`);
@@ -79,10 +83,11 @@ function renderTree() {
 }
 
 function renderStatus() {
-  const { id, deviceClass, natType, state, channels, version, revoked } = nodeStatus;
+  const { id, deviceClass, natType, state, channels, version, revoked, receivedBytes, sentBytes } = nodeStatus;
+  const traffic = `${formatMebibytes(receivedBytes)} MiB in, ${formatMebibytes(sentBytes)} out`;
   showState(state);
   setText(getElement("member-id"), id);
-  setText(getElement("device"), ` · ${deviceClass} · NAT: ${natType} · ${version}`);
+  setText(getElement("device"), ` · ${deviceClass} · NAT: ${natType} · ${version} · ${traffic}`);
   showNotice("revocation", revoked ? "The authority has revoked this device, so no member accepts its links. Enroll it again." : "");
   setText(getElement("toggle-online"), state === "offline" ? "Connect" : "Disconnect");
   renderList(getElement("channels"), Object.keys(channels), (name) => name, createChannelRow, updateChannelRow);
@@ -167,9 +172,12 @@ getElement("follow-form").onsubmit = createHandler(async () => {
   if (/\(\s*private\s*\)/i.test(channel)) {
     throw new Error("That would be an open channel. Follow a private channel by its full name, which begins with “private:”.");
   }
+  const priority = getElement("follow-priority").value;
+  const limit = getElement("follow-limit").value;
+  const query = new URLSearchParams({ ...(priority && { priority }), ...(limit && { max_bytes: limit * 2 ** 20 }) });
   selectChannel(channel);
-  getElement("follow-name").value = "";
-  await callApi("PUT", getChannelPath(channel)).catch((error) => {
+  getElement("follow-form").reset();
+  await callApi("PUT", `${getChannelPath(channel)}${priority || limit ? `?${query}` : ""}`).catch((error) => {
     getElement("follow-name").value ||= channel;
     throw error;
   });

@@ -42,6 +42,7 @@ import io.balticrelay.protocol.overlay.PeerDescriptor;
 import io.balticrelay.protocol.port.MessageStore.SyncCallback;
 import io.balticrelay.protocol.signaling.TooManyInvitesException;
 import io.balticrelay.protocol.sync.Digest;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -248,27 +249,73 @@ public final class DefaultBalticNode extends BalticNode {
 
   @Override
   public CompletableFuture<Void> unfollowChannel(String channel) {
+    return futures.publishResult(removeChannel(channel));
+  }
+
+  private CompletableFuture<Void> removeChannel(String channel) {
     String name = resolveName(channel);
     ChannelId id = ChannelId.fromName(name);
+    return changeChannels(
+        () -> {},
+        () -> {
+          if (engine.followedChannels.findName(id) != null) {
+            // Unsaved posts and aliases still need the name.
+            engine.privateChannels.writeRosterFile(name);
+          }
+          engine.followedChannels.removeChannel(name);
+          engine.subscriptions.terminateChannel(
+              id, FollowedChannels.createNotFollowedException(name));
+        },
+        () -> {
+          attachedDigests.remove(id);
+          engine.privateChannels.runIfPrivate(name, PrivateChannel::detachDigest);
+          messaging.unfollowChannel(id);
+          engine.incompleteChannels.setCaughtUp(id, false);
+          engine.subscriptions.onChannelChanged(id);
+        });
+  }
+
+  @Override
+  public CompletableFuture<Boolean> evictChannel(String channel, Duration timeout) {
+    ConditionPoller.checkTimeout(timeout);
+    ChannelId id = resolveId(channel);
     return futures.publishResult(
-        changeChannels(
-            () -> {},
-            () -> {
-              if (engine.followedChannels.findName(id) != null) {
-                // Unsaved posts and aliases still need the name.
-                engine.privateChannels.writeRosterFile(name);
-              }
-              engine.followedChannels.removeChannel(name);
-              engine.subscriptions.terminateChannel(
-                  id, FollowedChannels.createNotFollowedException(name));
-            },
-            () -> {
-              attachedDigests.remove(id);
-              engine.privateChannels.runIfPrivate(name, PrivateChannel::detachDigest);
-              messaging.unfollowChannel(id);
-              engine.incompleteChannels.setCaughtUp(id, false);
-              engine.subscriptions.onChannelChanged(id);
-            }));
+        removeChannel(channel)
+            .thenCompose(
+                unfollowed ->
+                    engine.calls.runCall(
+                        task -> engine.store.prepareLog(id, task), engine.store::requireWritable))
+            .thenCompose(
+                opened ->
+                    ConditionPoller.pollState(
+                        engine.calls,
+                        engine.scheduler,
+                        timeout,
+                        () -> messaging.deleteMessages(id),
+                        Boolean::booleanValue))
+            .thenCompose(
+                isDeleted ->
+                    engine
+                        .diskReads
+                        .submitTask(() -> engine.servedOffsets.deleteEvictedFiles(id))
+                        .thenApply(deleted -> isDeleted)));
+  }
+
+  @Override
+  public CompletableFuture<SyncResult> syncChannels(Duration timeout) {
+    ConditionPoller.checkTimeout(timeout);
+    return futures.publishResult(
+        engine
+            .calls
+            .runCall(membership::connect)
+            .thenCompose(
+                connected ->
+                    ConditionPoller.pollState(
+                        engine.calls,
+                        engine.scheduler,
+                        timeout,
+                        () -> StatusReader.readSyncResult(engine),
+                        SyncResult::isComplete)));
   }
 
   private synchronized CompletableFuture<Void> changeChannels(

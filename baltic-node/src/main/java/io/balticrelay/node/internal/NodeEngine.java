@@ -75,6 +75,8 @@ public final class NodeEngine implements PrivacyHost {
   public final DiskStore store;
   final FollowedChannels followedChannels;
   final Transport transport;
+  final TrafficMeter traffic;
+  final ServedOffsets servedOffsets;
   public final ProtocolCalls calls;
   final ApplicationFutures futures;
   final Subscriptions subscriptions;
@@ -109,8 +111,6 @@ public final class NodeEngine implements PrivacyHost {
   private boolean isStopped;
 
   /** Confined to the protocol thread. */
-  private boolean isMetered;
-
   public static NodeEngine startNode(DefaultNodeBuilder settings) throws IOException {
     Deque<AutoCloseable> resources = new ArrayDeque<>();
     try {
@@ -247,7 +247,8 @@ public final class NodeEngine implements PrivacyHost {
             .syncUninterruptibly()
             .getNow();
     posts = new PostTracker(services, privateChannels, this::attachChannel);
-    ServedOffsets servedOffsets = new ServedOffsets(settings.dataDirectory);
+    traffic = new TrafficMeter(transport);
+    servedOffsets = new ServedOffsets(settings.dataDirectory, store);
     messageFactory =
         new MessageFactory(revocations::isRevoked, authorNames, privateChannels, servedOffsets);
     releases = new Releases(protocol.getMessaging(), calls);
@@ -256,6 +257,7 @@ public final class NodeEngine implements PrivacyHost {
             storeDirectory.resolve("device-stream"),
             new StoreStreams(
                 store, followedChannels, releases, incompleteChannels, privateChannels),
+            store::isCache,
             followedChannels,
             messageFactory,
             random);
@@ -360,12 +362,8 @@ public final class NodeEngine implements PrivacyHost {
   }
 
   void setMetered(boolean isMetered) {
-    this.isMetered = isMetered;
+    traffic.setMetered(isMetered);
     protocol.getMessaging().setMetered(isMetered);
-  }
-
-  boolean isMetered() {
-    return isMetered;
   }
 
   /** Opens the logs while the socket is bound. The protocol thread waits for any that is late. */

@@ -1,5 +1,6 @@
 package io.balticrelay.node.internal;
 
+import io.balticrelay.node.BalticNode;
 import io.balticrelay.node.ChannelProgress;
 import io.balticrelay.node.HistoryFloor;
 import io.balticrelay.node.NodeStatus;
@@ -50,14 +51,15 @@ final class StatusReader {
         Collections.unmodifiableMap(channels),
         Collections.unmodifiableMap(counters),
         engine.storeMonitor.createStatus(usage, describeStoreProblem(engine)),
-        engine.isMetered(),
+        engine.traffic.isMetered(),
         membership.isRevoked(engine.identity.getMemberId()),
         membership.getDuplicateIdentityReporter(),
         Collections.unmodifiableList(problems),
         Collections.unmodifiableMap(unsavedCounts),
         listUncountedChannels(engine),
         engine.protocol.getMessaging().isRetiring(),
-        listUnconfirmedChannels(engine));
+        listUnconfirmedChannels(engine),
+        engine.traffic.readTraffic());
   }
 
   private static List<ChannelId> listUnconfirmedChannels(NodeEngine engine) {
@@ -107,12 +109,36 @@ final class StatusReader {
         status.confirmedAgeMillis() < 0 ? null : status.confirmedAgeMillis(),
         engine.protocol.getMessaging().isRetiring()
             ? FetchPriority.PAUSED
-            : engine.followedChannels.getPriority(name),
+            : engine.followedChannels.getConfiguredPriority(name),
         List.copyOf(status.eagerPeers()),
         List.copyOf(status.lazyPeers()),
         engine.privateChannels.getAccess(name),
         !isOpen && !isRebuilding,
-        status.expiredOfferCount());
+        status.expiredOfferCount(),
+        new ChannelProgress.Budget(
+            engine.store.getStoredBytes(channel),
+            engine.followedChannels.getMaxBytes(name),
+            status.isLimited(),
+            status.isHandingOver(),
+            status.limitedPeerCount()));
+  }
+
+  /** Runs on the protocol thread. */
+  static BalticNode.SyncResult readSyncResult(NodeEngine engine) {
+    Messaging messaging = engine.protocol.getMessaging();
+    boolean isCaughtUp = true;
+    long missingCount = 0;
+    for (Map.Entry<String, ChannelId> channel : engine.followedChannels.getAll().entrySet()) {
+      if (engine.followedChannels.getPriority(channel.getKey()).isFetched()) {
+        Messaging.ChannelStatus status = messaging.getChannelStatus(channel.getValue());
+        isCaughtUp &= status.isCaughtUp();
+        missingCount += status.missingCount();
+      }
+    }
+    return new BalticNode.SyncResult(
+        isCaughtUp && listUncountedChannels(engine).isEmpty(),
+        missingCount,
+        messaging.getUnsavedCounts().values().stream().mapToLong(Long::longValue).sum());
   }
 
   /** Runs on the protocol thread. */

@@ -36,9 +36,11 @@ final class LazyQueue {
   }
 
   void addFeed(ChannelPeer peer, MemberId author, boolean isBacklog) {
-    feedsByPeer
-        .computeIfAbsent(peer, unused -> new LinkedHashMap<>())
-        .merge(author, isBacklog, Boolean::logicalOr);
+    if (!peer.isOnDemand()) {
+      feedsByPeer
+          .computeIfAbsent(peer, unused -> new LinkedHashMap<>())
+          .merge(author, isBacklog, Boolean::logicalOr);
+    }
   }
 
   void removeFeed(ChannelPeer peer, MemberId author) {

@@ -182,7 +182,7 @@ public final class Plumtree {
     eagerPeers.recordMessage(push.getByteCount(), author.equals(context.getSelf()));
     int rank = 0;
     for (ChannelPeer peer : targets) {
-      if (!hasRange.test(peer)) {
+      if (!hasRange.test(peer) && !peer.isOnDemand()) {
         scheduler.addPush(peer, peer.isEager() ? rank++ : Integer.MAX_VALUE, push);
       }
     }

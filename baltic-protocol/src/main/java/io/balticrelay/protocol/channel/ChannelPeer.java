@@ -1,6 +1,7 @@
 package io.balticrelay.protocol.channel;
 
 import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.protocol.wire.Frame;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -62,17 +63,31 @@ public final class ChannelPeer {
     return status != null && status.isExpectingBacklog();
   }
 
-  /** Returns the peer's {@link Channel#getHistoryStartMillis}, or 0 before its first status. */
+  /**
+   * Returns the peer's {@link Channel#getHistoryStartMillis}, or 0 before its first status. A
+   * limited peer vouches for no past time.
+   */
   public long getHistoryStartMillis() {
     if (status == null) {
       return 0;
     }
-    return status.isFetchEnabled() ? status.sinceMillis() : Channel.NO_HISTORY;
+    long startMillis = status.isLimited() ? MessageHeader.MAX_CLOCK : status.sinceMillis();
+    return status.isFetchEnabled() ? startMillis : Channel.NO_HISTORY;
+  }
+
+  /** Returns the peer's {@link Channel#isLimited}. */
+  public boolean isLimited() {
+    return status != null && status.isLimited();
+  }
+
+  /** Returns the peer's {@link Channel#isOnDemand}. */
+  public boolean isOnDemand() {
+    return status != null && status.isOnDemand();
   }
 
   /**
-   * Returns false before the first status, and for a peer that is paused, full or an archive, or
-   * follows with {@code since}.
+   * Returns false before the first status, and for a peer that is paused, full, limited or an
+   * archive, or follows with {@code since}.
    */
   public boolean isHolder() {
     return status != null && getHistoryStartMillis() == 0;

@@ -55,13 +55,14 @@ public final class HolderScopes {
 
     /**
      * A follower with {@code since} joins the level of all messages until it is current, and for as
-     * long as it starts earliest among peers with different values.
+     * long as it starts earliest among peers with different values. A limited one does only the
+     * former.
      */
     boolean admitsDevice(Channel channel) {
       long startMillis = channel.getHistoryStartMillis();
-      return startMillis <= maxStartMillis
+      return (startMillis <= maxStartMillis && (this == NEW_MESSAGES || !channel.isLimited()))
           || (startMillis != Channel.NO_HISTORY
-              && (!channel.isCaughtUp() || hasEarliestSince(channel)));
+              && (!channel.isCaughtUp() || (!channel.isLimited() && hasEarliestSince(channel))));
     }
 
     private static boolean hasEarliestSince(Channel channel) {
@@ -102,7 +103,8 @@ public final class HolderScopes {
     }
 
     boolean isArchiveNeeded(Channel channel) {
-      return channel.getHistoryStartMillis() > maxStartMillis
+      return (channel.getHistoryStartMillis() > maxStartMillis
+              || (this == ALL_MESSAGES && channel.isLimited()))
           && channel.getLog().getMessageCount() > 0
           && channel.countPeers(ChannelPeer::isCompared) > 0
           && channel.countPeers(peer -> peer.getHistoryStartMillis() <= maxStartMillis) == 0;

@@ -1,5 +1,7 @@
 package io.balticrelay.protocol.messaging;
 
+import io.balticrelay.protocol.budget.PageFetcher;
+import io.balticrelay.protocol.budget.PeerPage;
 import io.balticrelay.protocol.channel.FetchPriority;
 import io.balticrelay.protocol.channel.PrivacyPolicy;
 import io.balticrelay.protocol.channel.Statement;
@@ -7,6 +9,7 @@ import io.balticrelay.protocol.channel.StatementSet;
 import io.balticrelay.protocol.channel.SyncState;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.message.ConversationPosition;
 import io.balticrelay.protocol.message.Dependency;
 import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.message.VerifiedRange;
@@ -15,6 +18,7 @@ import io.balticrelay.protocol.replication.UnsavedPost;
 import io.balticrelay.protocol.sync.Digest;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -146,6 +150,26 @@ public interface Messaging {
   void setPriority(ChannelId channel, FetchPriority priority);
 
   /**
+   * Limits the files of a followed channel, or removes the limit with 0. The device is then no
+   * holder, and evicts once three other members have acknowledged its log. After that it never is a
+   * holder of the channel again. The caller persists the value.
+   */
+  void setMaxBytes(ChannelId channel, long maxBytes);
+
+  /**
+   * Starts to hand over and evict all messages of a channel, as {@link #setMaxBytes} does. Returns
+   * true once none is left. Does nothing while {@code channel} is followed.
+   */
+  boolean deleteMessages(ChannelId channel);
+
+  /** Applies {@link PageFetcher#fetchPage} to a followed channel. */
+  void fetchPage(
+      ChannelId channel,
+      @Nullable ConversationPosition before,
+      int messageCount,
+      Consumer<@Nullable PeerPage> callback);
+
+  /**
    * Until the process ends, pauses all channels, acknowledges nothing, and has three other members
    * acknowledge each log.
    */
@@ -192,7 +216,10 @@ public interface Messaging {
       SyncState syncState,
       long confirmedAgeMillis,
       List<MemberId> eagerPeers,
-      List<MemberId> lazyPeers) {
+      List<MemberId> lazyPeers,
+      boolean isLimited,
+      boolean isHandingOver,
+      int limitedPeerCount) {
 
     public boolean isCaughtUp() {
       return syncState == SyncState.CURRENT;

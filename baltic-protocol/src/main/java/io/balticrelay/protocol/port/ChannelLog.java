@@ -2,6 +2,7 @@ package io.balticrelay.protocol.port;
 
 import io.balticrelay.protocol.identity.Credential;
 import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.message.ConversationPosition;
 import io.balticrelay.protocol.message.Dependency;
 import io.balticrelay.protocol.message.FeedFloor;
 import io.balticrelay.protocol.message.FeedPosition;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -201,11 +203,25 @@ public interface ChannelLog {
   }
 
   /**
-   * Finds the last {@code maxCount} messages in conversation order, newest first.
+   * Finds the last {@code maxCount} messages that precede {@code before} in conversation order,
+   * newest first.
    *
-   * @param callback runs later on the protocol thread; a failed read shortens its list
+   * @param callback runs later on the protocol thread, with null after a failed read
    */
-  void findNewestMessages(int maxCount, Consumer<List<FeedPosition>> callback);
+  void findNewestMessages(
+      @Nullable ConversationPosition before,
+      int maxCount,
+      Consumer<@Nullable List<FeedPosition>> callback);
+
+  /**
+   * Finds the time at which the last {@code messageCount} messages in conversation order begin, or
+   * 0 if the log has no more than those.
+   *
+   * @param callback runs later on the protocol thread, with 0 after a failed read
+   */
+  default void findRecentTimestamp(long messageCount, LongConsumer callback) {
+    callback.accept(MessageHeader.MAX_CLOCK);
+  }
 
   /** Returns the floors of a feed, at most one for each branch, also if no message is left. */
   List<FeedFloor> getFloors(MemberId author);
@@ -293,6 +309,12 @@ public interface ChannelLog {
    * saved ones. It may finish later, and may leave some to a later call with a higher position.
    */
   void pruneBefore(long position);
+
+  /**
+   * Applies {@link #pruneBefore} so that the channel's files take at most {@code maxBytes}. The log
+   * must be a {@link MessageStore#markCache cache}. Repeated calls are cheap.
+   */
+  default void evictMessages(long maxBytes) {}
 
   /** Returns whether {@link #pruneBefore} has yet to finish. */
   default boolean isPruning() {

@@ -23,6 +23,16 @@ public interface Transport {
     return 0;
   }
 
+  /** Returns the IP bytes that have arrived so far. */
+  default long getReceivedBytes() {
+    return 0;
+  }
+
+  /** Returns the IP bytes that have been sent so far. */
+  default long getSentBytes() {
+    return 0;
+  }
+
   /** Tells whether {@code address} is in the prefix of a local interface other than loopback. */
   boolean isOnLink(InetAddress address);
 

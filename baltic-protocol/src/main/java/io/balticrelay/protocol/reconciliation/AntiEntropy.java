@@ -14,6 +14,7 @@ import io.balticrelay.protocol.message.FeedPosition;
 import io.balticrelay.protocol.overlay.Neighbor;
 import io.balticrelay.protocol.port.Counter;
 import io.balticrelay.protocol.wire.Lane;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -98,8 +99,16 @@ public final class AntiEntropy implements ListingQueue.Host {
     PeerState state = new PeerState(peer);
     peers.put(peer, state);
     peer.setStatementComparator(state.statementExchange.reconciler::requestComparison);
-    queueComparison(state);
-    state.sendStatus();
+    if (channel.isOnDemand()) {
+      // The peer must know that before it lists its heads.
+      state.heads.reconciler.prepareComparison();
+      state.heads.reconciler.sendWeight();
+      state.sendStatus();
+      listings.addPeer(peer);
+    } else {
+      queueComparison(state);
+      state.sendStatus();
+    }
   }
 
   public void removePeer(ChannelPeer peer) {
@@ -166,7 +175,7 @@ public final class AntiEntropy implements ListingQueue.Host {
     if (previous == null && !channel.isCaughtUp() && isRequesting(peer)) {
       presumeHeads(peer, listener.getOfferedHeads());
     }
-    boolean isRecent = false;
+    boolean isRecent = !comparesHashes(peer);
     for (long hash : recentVectorHashes) {
       isRecent |= hash == status.vectorHash();
     }
@@ -187,6 +196,11 @@ public final class AntiEntropy implements ListingQueue.Host {
       }
     }
     listings.advanceQueue();
+  }
+
+  /** The vector of an on-demand end differs for ever, and only the first comparison concerns it. */
+  private boolean comparesHashes(ChannelPeer peer) {
+    return !channel.isOnDemand() && !peer.isOnDemand();
   }
 
   /** Returns whether no message is in flight that could explain a difference from {@code peer}. */
@@ -262,9 +276,27 @@ public final class AntiEntropy implements ListingQueue.Host {
     PeerState(ChannelPeer peer) {
       this.peer = peer;
       heads =
-          new Exchange<>(peer, vector, SetStepFrame.Heads::new, items -> receiveHeads(peer, items));
+          new Exchange<>(peer, vector, this::createHeadsFrame, items -> receiveHeads(peer, items));
       statementExchange =
           new Exchange<>(peer, statements, SetStepFrame.Statements::new, this::addStatements);
+    }
+
+    /** An on-demand peer needs only the heads of its own feed. */
+    private SetStepFrame createHeadsFrame(ChannelId id, SetStep<FeedPosition> step) {
+      if (!peer.isOnDemand()) {
+        return new SetStepFrame.Heads(id, step);
+      }
+      List<FeedPosition> ownHeads = new ArrayList<>(step.items());
+      ownHeads.removeIf(head -> !head.author().equals(peer.getId()));
+      return new SetStepFrame.Heads(
+          id,
+          new SetStep<>(
+              step.comparisonId(),
+              step.isRepeat(),
+              step.weight(),
+              step.endsTurn(),
+              step.ranges(),
+              ownHeads));
     }
 
     void sendSteps() {
@@ -274,7 +306,13 @@ public final class AntiEntropy implements ListingQueue.Host {
 
     void sendStatus() {
       StatusFrame status = StatusFrame.describeChannel(channel, getStatementHash());
-      if (!status.equals(sentStatus) && listener.flushAnnouncements(peer)) {
+      boolean isRedundant =
+          sentStatus != null
+              && (status.equals(sentStatus)
+                  || (peer.isOnDemand()
+                      && channel.isCaughtUp()
+                      && status.hasSameState(sentStatus)));
+      if (!isRedundant && listener.flushAnnouncements(peer)) {
         sentStatus = status;
         statusSentMillis = context.getTimeMillis();
         peer.sendFrame(status);
@@ -295,7 +333,8 @@ public final class AntiEntropy implements ListingQueue.Host {
     void checkHashes() {
       StatusFrame status = peer.getStatus();
       if (status != null && !heads.isMatched) {
-        heads.setMatched(status.vectorHash() == channel.getLog().getVectorHash());
+        heads.setMatched(
+            status.vectorHash() == channel.getLog().getVectorHash() || !comparesHashes(peer));
       }
       if (status != null && !statementExchange.isMatched) {
         statementExchange.setMatched(status.statementHash() == getStatementHash());

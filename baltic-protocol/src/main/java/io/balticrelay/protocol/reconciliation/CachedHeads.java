@@ -73,13 +73,13 @@ final class CachedHeads {
       retained.forEach(range -> rangesByAuthor.put(range.author(), range));
     }
     if (log.getMessageCount() > 0) {
-      log.findNewestMessages(MAX_FEED_COUNT, this::loadMessages);
+      log.findNewestMessages(null, MAX_FEED_COUNT, this::loadMessages);
     }
   }
 
-  private void loadMessages(List<FeedPosition> newestFirst) {
+  private void loadMessages(@Nullable List<FeedPosition> newestFirst) {
     Map<MemberId, RangeQuery> queries = new LinkedHashMap<>();
-    for (FeedPosition head : newestFirst) {
+    for (FeedPosition head : newestFirst == null ? List.<FeedPosition>of() : newestFirst) {
       queries.putIfAbsent(head.author(), new RangeQuery(head, head.sequence(), head.sequence()));
     }
     if (isClosed || queries.isEmpty()) {

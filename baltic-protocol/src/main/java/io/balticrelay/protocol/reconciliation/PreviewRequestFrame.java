@@ -2,8 +2,10 @@ package io.balticrelay.protocol.reconciliation;
 
 import io.balticrelay.protocol.channel.ChannelFrame;
 import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.message.ConversationPosition;
 import io.balticrelay.protocol.message.FeedPosition;
 import io.balticrelay.protocol.wire.FrameTypes;
+import io.balticrelay.protocol.wire.MalformedDataException;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 import io.balticrelay.protocol.wire.schema.FetchSchema;
@@ -16,16 +18,22 @@ import org.jspecify.annotations.Nullable;
  * @param afterClock the highest clock in the sender's log, or 0; older ranges are omitted
  * @param head the one message to send on the live lane, or null for the channel's newest {@link
  *     #MESSAGE_COUNT} messages on the bulk lane
+ * @param pageCount 0, or the size of a page of history to send instead, which ends at {@code
+ *     before}
  */
 public record PreviewRequestFrame(
     ChannelId channel,
     long requestId,
     boolean acceptsCompression,
     long afterClock,
-    @Nullable FeedPosition head)
+    @Nullable FeedPosition head,
+    int pageCount,
+    @Nullable ConversationPosition before)
     implements ChannelFrame {
   /** A page of 50 messages, and a margin for those posted while the device was joining. */
   public static final int MESSAGE_COUNT = 72;
+
+  public static final int MAX_PAGE_COUNT = 200;
 
   public static PreviewRequestFrame readFrom(ChannelId channel, WireReader reader) {
     FetchSchema.PreviewRequest proto = reader.readProto(FetchSchema.PreviewRequest.parser());
@@ -35,7 +43,17 @@ public record PreviewRequestFrame(
         proto.getRequestId(),
         proto.getAcceptsZstd(),
         proto.getAfterClock(),
-        heads.isEmpty() ? null : heads.get(0));
+        heads.isEmpty() ? null : heads.get(0),
+        WireReader.requireCount("page_count", proto.getPageCount(), MAX_PAGE_COUNT),
+        proto.getBefore().isEmpty() ? null : parsePosition(proto.getBefore()));
+  }
+
+  private static ConversationPosition parsePosition(String text) {
+    try {
+      return ConversationPosition.parse(text);
+    } catch (IllegalArgumentException e) {
+      throw new MalformedDataException("before is invalid: " + e.getMessage());
+    }
   }
 
   @Override
@@ -50,6 +68,8 @@ public record PreviewRequestFrame(
             .setRequestId(requestId)
             .setAcceptsZstd(acceptsCompression)
             .setAfterClock(afterClock)
+            .setPageCount(pageCount)
+            .setBefore(before == null ? "" : before.toString())
             .setHead(FeedPosition.encodeList(head == null ? List.of() : List.of(head)))
             .build());
   }

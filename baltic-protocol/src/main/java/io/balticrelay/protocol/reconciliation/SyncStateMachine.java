@@ -206,7 +206,7 @@ final class SyncStateMachine {
       barrier.addAll(missingFeeds.getOfferedHeads());
       phase = Phase.FETCHING;
     }
-    if (phase == Phase.FETCHING && isBarrierReached() && !hasEvidence()) {
+    if (phase == Phase.FETCHING && isBarrierReached() && !hasEvidence() && !channel.isOnDemand()) {
       phase = Phase.SYNCING;
       long syncId = ++syncCount;
       context.getStore().syncWrites(channel.getId(), failure -> onSynced(syncId, failure == null));
@@ -232,6 +232,7 @@ final class SyncStateMachine {
 
   private boolean isClaimRefuted() {
     return hasEvidence()
+        || channel.isOnDemand()
         || context.getStore().isSyncHung(channel.getId())
         || context.getOverlay().isDiscoveryOverdue(channel.getId())
         || hasWithheldOffers.getAsBoolean()

@@ -54,8 +54,13 @@ final class ArchiveVersions {
   /** An unchanged version keeps {@link ArchiveVersion#isCopied}. */
   void recordVersion(ChannelId channel, ChannelLog log, boolean isCopied) {
     // A log with floors has the same vector as a complete one, but fewer messages.
-    long messageCount = countMessages(channel, log);
-    long hash = (log.getVectorHash() + Identifiers.mixBits(messageCount)) | 1;
+    boolean isCache = context.getStore().isCache(channel);
+    long messageCount = isCache ? 0 : countMessages(channel, log);
+    // A cache matches no other archive.
+    long hash =
+        ((isCache ? context.getSelf().value() : log.getVectorHash())
+                + Identifiers.mixBits(messageCount))
+            | 1;
     ArchiveVersion previous = versions.get(channel);
     if (previous == null || previous.hash() != hash || (isCopied && !previous.isCopied())) {
       versions.put(channel, new ArchiveVersion(channel, hash, messageCount, isCopied));

@@ -33,7 +33,11 @@ public record RecruitFrame(
     /** Like {@link #UNFOLLOWED}, from an archive. A member with the same version refuses. */
     ARCHIVE,
     /** No request. Reports the {@link LogAge} that a copy of the sender's log inherits. */
-    AGE
+    AGE,
+    /** The sender refuses {@link #SAVING} and the other requests, but not {@link #LAST_RESORT}. */
+    METERED,
+    /** Like {@link #SAVING}, to a metered member, once no other is left to ask. */
+    LAST_RESORT
   }
 
   public RecruitFrame(ChannelId channel, long payloadBytes) {

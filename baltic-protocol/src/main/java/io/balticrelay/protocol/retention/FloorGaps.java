@@ -19,6 +19,9 @@ final class FloorGaps {
 
   private static final long COVER_MILLIS = RetentionPolicy.DAY_MILLIS / 2;
 
+  /** A cache may skip another backlog at its next return. */
+  private static final long CACHE_COVER_MILLIS = 60_000;
+
   private final Channel channel;
   private final NodeContext context;
   private final ChannelLog log;
@@ -29,6 +32,9 @@ final class FloorGaps {
 
   /** The wall time of the last gap or of the first opening, or -1. */
   private long lastGapMillis = -1;
+
+  /** The offset of that gap. A cache skips messages of any age, so no later offset is covered. */
+  private long lastGapOffset;
 
   /** The log's end, if only floors follow the last gap within a known feed, or else -1. */
   private long innerGapPosition = -1;
@@ -65,7 +71,8 @@ final class FloorGaps {
 
   private boolean isRecent(long wallTimeMillis) {
     return wallTimeMillis >= 0
-        && Math.abs(context.getWallTimeMillis() - wallTimeMillis) < COVER_MILLIS;
+        && Math.abs(context.getWallTimeMillis() - wallTimeMillis)
+            < (channel.isCache() ? CACHE_COVER_MILLIS : COVER_MILLIS);
   }
 
   /**
@@ -81,7 +88,8 @@ final class FloorGaps {
     // A feed that has only lower floors is as new to readers as an unknown one.
     boolean isWithinFeed = followsMessage || floor.sequence() <= channel.getFeedEnd(author);
     boolean isInner = isWithinFeed && !isFeedEnd;
-    boolean isRecent = isRecent(lastGapMillis);
+    boolean isRecent =
+        isRecent(lastGapMillis) && (!channel.isCache() || log.getLastOffset() == lastGapOffset);
     boolean followsInnerGap = isRecent && innerGapPosition == log.getAppendPosition();
     boolean isUnread =
         floor.isPruned() && isUnread(floor) && (isKnownFeed || !precedesUpgradedLog(floor));
@@ -90,6 +98,7 @@ final class FloorGaps {
     writer.accept(isGap, isUnread && isWithinFeed && isFeedEnd);
     boolean isAdded = log.getLastOffset() > previousOffset;
     lastGapMillis = isAdded ? context.getWallTimeMillis() : lastGapMillis;
+    lastGapOffset = isAdded ? log.getLastOffset() : lastGapOffset;
     // A reader from the start skips a gap that follows no message, so that covers no other feed.
     innerGapPosition =
         followsInnerGap || (isAdded && isInner && followsMessage) ? log.getAppendPosition() : -1;

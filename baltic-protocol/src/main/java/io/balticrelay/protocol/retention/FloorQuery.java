@@ -28,8 +28,10 @@ final class FloorQuery {
   /** Whether {@code since} may exclude messages between the feed's end and the position. */
   boolean mayExcludeBacklog;
 
-  /** The value in the request that the votes answer. */
+  /** The values in the request that the votes answer. */
   long sinceMillis;
+
+  long maxBytes;
 
   /** Whether only a dependency names the position, whose hash is then unknown. */
   boolean isDependency;

@@ -15,6 +15,7 @@ import java.util.List;
  *
  * @param sinceMillis the timestamp of the oldest history that the sender needs, or 0
  * @param sinceAgeMillis how long ago that was, by the sender's clock
+ * @param maxBytes the size of the newest part of the log that the sender needs, or 0 for all
  * @param needsContentHashes whether the sender may have pruned one of the messages
  */
 public record FloorRequest(
@@ -22,6 +23,7 @@ public record FloorRequest(
     long id,
     long sinceMillis,
     long sinceAgeMillis,
+    long maxBytes,
     boolean needsContentHashes,
     List<FeedPosition> positions)
     implements ChannelFrame {
@@ -34,6 +36,7 @@ public record FloorRequest(
         fields.getId(),
         MessageHeader.clampTimestamp(fields.getSinceMillis()),
         MessageHeader.clampTimestamp(fields.getSinceAgeMillis()),
+        WireReader.requireRange("max_bytes", fields.getMaxBytes(), 0, Long.MAX_VALUE),
         fields.getNeedsContentHashes(),
         FeedPosition.decodeList(fields.getPositions(), MAX_POSITION_COUNT));
   }
@@ -50,6 +53,7 @@ public record FloorRequest(
             .setId(id)
             .setSinceMillis(sinceMillis)
             .setSinceAgeMillis(sinceAgeMillis)
+            .setMaxBytes(maxBytes)
             .setNeedsContentHashes(needsContentHashes)
             .setPositions(FeedPosition.encodeList(positions))
             .build());

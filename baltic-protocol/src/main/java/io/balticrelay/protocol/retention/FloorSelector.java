@@ -31,6 +31,9 @@ final class FloorSelector {
    */
   private static final int MAX_SINCE_BRANCH_COUNT = ChannelLog.MAX_BRANCH_COUNT / 4;
 
+  /** Each skipped backlog takes a branch. Above this, it is fetched and then evicted. */
+  private static final int MAX_BUDGET_BRANCH_COUNT = ChannelLog.MAX_BRANCH_COUNT * 3 / 4;
+
   /** The time in which a holder can link again, before peers that have pruned outvote it. */
   private static final int HOLDER_TIMEOUT_MILLIS = 15_000;
 
@@ -84,6 +87,21 @@ final class FloorSelector {
    */
   long getSinceMillis(FeedPosition position, FloorQuery query) {
     return getSinceMillis(position, query.isOpenFloor);
+  }
+
+  /**
+   * Returns the {@code maxBytes} of a poll, which leaves space for the index and for new messages.
+   * Idempotent posts need all of the own feed.
+   */
+  long getMaxBytes(FeedPosition position, boolean isOpenFloor) {
+    FeedFloor floor = isOpenFloor ? provisionalFloors.findFloor(position) : null;
+    return channel.isCache()
+            && channel.getMaxBytes() > 0
+            && !position.author().equals(context.getSelf())
+            && (floor == null || provisionalFloors.mayBeOwed(floor))
+            && log.countBranches(position.author()) < MAX_BUDGET_BRANCH_COUNT
+        ? channel.getMaxBytes() / 2
+        : 0;
   }
 
   private long getSinceMillis(FeedPosition position, boolean isOpenFloor) {
@@ -254,6 +272,7 @@ final class FloorSelector {
   boolean needsSecondVote(FeedPosition position, List<FloorPoll.Vote> votes) {
     FeedFloor floor = votes.get(0).floor();
     return votes.size() == 1
+        && !channel.isCache()
         && floor != null
         && floor.isPruned()
         && floor.sequence() < position.sequence()
@@ -299,7 +318,7 @@ final class FloorSelector {
     FeedFloor floor = vote.floor();
     return floor == null
         || (floor.isPruned()
-            ? channel.hasRetentionPolicy()
+            ? channel.hasRetentionPolicy() || query.maxBytes > 0
             : isExcluded(query, floor.timestampMillis()));
   }
 

@@ -217,7 +217,7 @@ final class ProvisionalFloors {
   /** Records a refused acknowledgement. Returns true if that makes the author's history owed. */
   boolean recordRefusal(FeedPosition position) {
     MemberId author = position.author();
-    if (channel.getRole() == Channel.Role.ARCHIVE || isLastResort(author)) {
+    if (channel.getRole() == Channel.Role.ARCHIVE || channel.isLimited() || isLastResort(author)) {
       return false;
     }
     long nowMillis = context.getTimeMillis();
@@ -355,7 +355,8 @@ final class ProvisionalFloors {
     MemberId witness = getSoleWitness(floor);
     boolean isNewWitness = witness != null && !witness.equals(peer);
     if (isPruned(floor)) {
-      return isNewWitness || (proof.isPeriodExtended() && !proof.hasEnded(floor.clock()));
+      return !channel.isCache()
+          && (isNewWitness || (proof.isPeriodExtended() && !proof.hasEnded(floor.clock())));
     }
     return mayBeOwed(floor)
         || (channel.getRole() == Channel.Role.FOLLOWER

@@ -435,9 +435,11 @@ final class FakeLog implements ChannelLog {
   }
 
   @Override
-  public void findNewestMessages(int maxCount, Consumer<List<FeedPosition>> callback) {
+  public void findNewestMessages(
+      ConversationPosition before, int maxCount, Consumer<List<FeedPosition>> callback) {
     List<FeedPosition> positions =
         messages.values().stream()
+            .filter(message -> before == null || message.getOrder().compareTo(before) < 0)
             .sorted(Comparator.comparing(Message::getOrder).reversed())
             .limit(maxCount)
             .map(message -> message.position)
@@ -525,6 +527,13 @@ final class FakeLog implements ChannelLog {
         floors.put(message.position, toFloor(message).withReason(FeedFloor.Reason.PRUNED));
         updateHeads(message.position.author(), list -> list.remove(message.position));
       }
+    }
+  }
+
+  @Override
+  public void evictMessages(long maxBytes) {
+    for (int position = 1; position <= ranges.size() && payloadBytes > maxBytes; position++) {
+      pruneBefore(position);
     }
   }
 

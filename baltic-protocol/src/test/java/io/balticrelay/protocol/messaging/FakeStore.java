@@ -10,6 +10,7 @@ import io.balticrelay.protocol.port.Scheduler;
 import io.balticrelay.protocol.port.StateStore;
 import io.balticrelay.protocol.port.StoreException;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +22,7 @@ import java.util.stream.Stream;
 
 /** A store in memory, whose writes and syncs can be made to fail. */
 final class FakeStore implements MessageStore, Outbox {
+  private final Set<ChannelId> caches = new HashSet<>();
   int syncMillis = 3;
   boolean isDiskFull;
   boolean isSyncFailing;
@@ -66,6 +68,16 @@ final class FakeStore implements MessageStore, Outbox {
         channel,
         unused ->
             new FakeLog(channel, self, () -> isDiskFull, task -> scheduler.schedule(0, task)));
+  }
+
+  @Override
+  public boolean isCache(ChannelId channel) {
+    return caches.contains(channel);
+  }
+
+  @Override
+  public void markCache(ChannelId channel) {
+    caches.add(channel);
   }
 
   @Override

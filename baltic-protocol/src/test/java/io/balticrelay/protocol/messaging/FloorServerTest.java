@@ -16,7 +16,7 @@ class FloorServerTest extends RetentionFleet {
     for (long id = 1_001; id <= 1_003; id++) {
       holder.service.onFrame(
           holder.findLink(author),
-          new FloorRequest(CHANNEL, id, 0, 0, false, holder.getLog().getHeads()));
+          new FloorRequest(CHANNEL, id, 0, 0, 0, false, holder.getLog().getHeads()));
     }
     fleet.advanceTime(1_000);
 

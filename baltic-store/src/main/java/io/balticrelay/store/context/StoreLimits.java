@@ -32,6 +32,11 @@ public record StoreLimits(
     return Math.min(segmentBytes, memtableBytes / 3);
   }
 
+  /** Returns the free space that only own posts may take. */
+  public int getHeadroomBytes() {
+    return segmentBytes / 8;
+  }
+
   /** Returns the limit on all memtables of a store together. */
   public long getTotalMemtableBytes() {
     return 3L * memtableBytes;

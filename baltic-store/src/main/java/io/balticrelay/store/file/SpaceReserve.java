@@ -6,6 +6,7 @@ import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * A file whose deletion makes room on a full disk for what must not wait: small state, and the
@@ -22,6 +23,9 @@ public final class SpaceReserve {
   private final Path path;
   private final int reserveBytes;
   private volatile boolean isMissing;
+
+  /** What {@link #requireHeadroom} grants before it measures the disk again. */
+  private final AtomicLong grantedBytes = new AtomicLong();
 
   /** Creates the file if the disk allows it. */
   public SpaceReserve(Disk disk, StoreLock lock, int reserveBytes) {
@@ -63,6 +67,17 @@ public final class SpaceReserve {
   public void requireReserve() throws IOException {
     if (isMissing) {
       createFile();
+    }
+  }
+
+  /** Throws unless {@code byteCount} of another author leave {@code headroomBytes} free. */
+  public void requireHeadroom(long byteCount, long headroomBytes) throws IOException {
+    if (grantedBytes.addAndGet(-byteCount) < 0) {
+      long spareBytes = disk.readUsableBytes(lock.getDirectory()) - headroomBytes - byteCount;
+      grantedBytes.set(Math.max(0, Math.min(spareBytes, reserveBytes) / 2));
+      if (spareBytes < 0) {
+        throw new IOException("No space left on device, apart from that for own posts");
+      }
     }
   }
 

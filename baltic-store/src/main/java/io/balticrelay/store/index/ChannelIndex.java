@@ -79,6 +79,7 @@ public final class ChannelIndex {
   private boolean hasMessageAboveHeads;
 
   private volatile boolean mayHaveFloors;
+  private volatile long maxFloorClock;
 
   /** Continues from {@code checkpoint}. The vector is empty until {@link #buildVector}. */
   public ChannelIndex(
@@ -132,6 +133,11 @@ public final class ChannelIndex {
       }
     }
     return hasMessageAboveHeads;
+  }
+
+  /** Returns a clock above which no floor hides a message, or 0 without floors. Thread-safe. */
+  public long getMaxFloorClock() {
+    return maxFloorClock;
   }
 
   /** Returns false if no feed has ever had a floor. Thread-safe. */
@@ -688,6 +694,7 @@ public final class ChannelIndex {
       hasMessageAboveHeads |= sequence > maxHeadSequence && branch.isAvailable(sequence);
       if (branch.getFloorSequence() > 0) {
         mayHaveFloors = true;
+        maxFloorClock = Math.max(maxFloorClock, Math.max(1, branch.getFloorClock()));
       }
       if (branch.getKind() == Branch.Kind.HIDDEN) {
         hiddenAuthors.add(feed.getAuthor());

@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * POST    a hash of the author, the post id and the content; of the author alone for a lost message
  * KEY     the hash of an own post's idempotency key
  * KEYED   the id of an own post with such a key
+ * OWN     the hash of POST again, for an own post
  * </pre>
  */
 public final class Tombstones {
@@ -36,6 +37,7 @@ public final class Tombstones {
   private static final long POST = 1;
   private static final long KEY = 2;
   private static final long KEYED = 3;
+  private static final long OWN = 4;
   private static final long LOST_CONTENT_HASH = 0;
   private static final int KEY_LENGTH = 2;
   private static final int MAX_ROW_OFFSET_COUNT = 128;
@@ -50,6 +52,9 @@ public final class Tombstones {
   private volatile boolean hasDamagedRun;
   private long nextRunId;
 
+  /** The size above which a cache keeps, of its oldest run, only the rows of own posts. */
+  private volatile long maxBytes = Long.MAX_VALUE;
+
   public Tombstones(StoreContext context, Path directory) throws IOException {
     this.context = context;
     this.directory = directory;
@@ -62,6 +67,23 @@ public final class Tombstones {
       }
     }
     runs = new RunList(found);
+  }
+
+  public void setMaxBytes(long maxBytes) {
+    this.maxBytes = maxBytes;
+  }
+
+  private long countBytes(int start) {
+    return runs.runs().stream().skip(start).mapToLong(SortedRun::getFileBytes).sum();
+  }
+
+  private void dropOldestRun() throws IOException {
+    SortedRun oldest = runs.runs().get(0);
+    if (oldest.seekRow(KEY).readRow() != null) {
+      writeRun(runs.runs().size(), oldest.seekRow(KEY));
+    }
+    runs = new RunList(new ArrayList<>(runs.runs().subList(1, runs.runs().size())));
+    context.files().deleteFile(oldest.getPath());
   }
 
   /** The last message up to a pruned offset. */
@@ -92,7 +114,8 @@ public final class Tombstones {
 
   /** Takes a value of {@link Post#hashContent}. */
   public boolean containsPost(MemberId author, long contentHash) throws IOException {
-    return containsRow(createPostRow(author.value(), contentHash));
+    long[] row = createPostRow(author.value(), contentHash);
+    return containsRow(row) || (author.equals(context.self()) && containsRow(OWN, row[1]));
   }
 
   /** Implements {@code ChannelReader.hasPrunedKeyConflict}. */
@@ -122,6 +145,9 @@ public final class Tombstones {
 
   /** Durably adds the messages from the floor of {@code records} to {@code position}. */
   public synchronized void addMessages(RecordReader records, long position) throws IOException {
+    for (int count = runs.runs().size() - 1; count > 0 && countBytes(0) > maxBytes; count--) {
+      dropOldestRun();
+    }
     LogPrefix floor = records.getView().getFloor();
     List<long[]> rows = new ArrayList<>();
     List<Long> words = new ArrayList<>();
@@ -143,6 +169,7 @@ public final class Tombstones {
                 extent.getAuthor(),
                 message == null ? LOST_CONTENT_HASH : message.getPost().hashContent()));
         if (message != null && extent.getAuthor() == context.self().value()) {
+          rows.add(new long[] {OWN, rows.get(rows.size() - 1)[1]});
           addKeyRows(message.getPost(), rows);
         }
       }
@@ -205,18 +232,22 @@ public final class Tombstones {
     }
     rows.sort(RowCursor::compareRows);
     try {
-      writeRun(runs.findMergeStart(rows.size(), 1), rows);
+      int start = runs.findMergeStart(rows.size(), 1);
+      while (start < runs.runs().size() && countBytes(start) > maxBytes / 4) {
+        start++; // Otherwise a cache would drop its newest rows with its oldest.
+      }
+      writeRun(start, RowCursor.iterateRows(rows));
     } catch (IOException e) {
       // A merge needs more space, and intact runs.
-      writeRun(runs.runs().size(), rows);
+      writeRun(runs.runs().size(), RowCursor.iterateRows(rows));
     }
     rows.clear();
   }
 
   /** Replaces the runs from {@code start} with one that also has {@code rows}. */
-  private void writeRun(int start, List<long[]> rows) throws IOException {
+  private void writeRun(int start, RowCursor rows) throws IOException {
     RunList base = runs;
-    RowCursor merged = base.mergeRows(start, List.of(RowCursor.iterateRows(rows)), KEY_LENGTH);
+    RowCursor merged = base.mergeRows(start, List.of(rows), KEY_LENGTH);
     requireNotCancelled();
     SortedRun run =
         SortedRun.writeRun(

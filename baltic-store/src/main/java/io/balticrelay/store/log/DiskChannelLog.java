@@ -3,6 +3,7 @@ package io.balticrelay.store.log;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.Credential;
 import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.message.ConversationPosition;
 import io.balticrelay.protocol.message.Dependency;
 import io.balticrelay.protocol.message.FeedFloor;
 import io.balticrelay.protocol.message.FeedPosition;
@@ -64,6 +65,7 @@ public final class DiskChannelLog implements ChannelLog, Syncable, Closeable {
   private final StoreContext context;
   private final long initialOffset;
   private final SegmentImporter importer;
+  private final LogBudget budget;
   private volatile OpenLog log;
   private volatile boolean isClosed;
   private Predicate<FeedFloor> isHiddenFloor = floor -> false;
@@ -93,6 +95,7 @@ public final class DiskChannelLog implements ChannelLog, Syncable, Closeable {
     log = OpenLog.recoverLog(channel, context, this::requestCommit, progressListener);
     initialOffset = log.getDurableEnd().lastOffset();
     importer = new SegmentImporter(context, this);
+    budget = new LogBudget(context);
     log.startUpkeep();
   }
 
@@ -374,17 +377,34 @@ public final class DiskChannelLog implements ChannelLog, Syncable, Closeable {
   }
 
   @Override
-  public void findNewestMessages(int maxCount, Consumer<List<FeedPosition>> callback) {
+  public void findNewestMessages(
+      @Nullable ConversationPosition before,
+      int maxCount,
+      Consumer<@Nullable List<FeedPosition>> callback) {
+    readInBackground(
+        (current, records) ->
+            new HistoryReader(current, records).findNewestPositions(before, maxCount),
+        callback);
+  }
+
+  @Override
+  public void findRecentTimestamp(long messageCount, LongConsumer callback) {
+    this.<Long>readInBackground(
+        (current, records) -> new HistoryReader(current, records).findRecentTimestamp(messageCount),
+        timestampMillis -> callback.accept(timestampMillis == null ? 0 : timestampMillis));
+  }
+
+  /** Passes the result, or null after a failure, to {@code callback} on the protocol thread. */
+  private <T> void readInBackground(LogOperation<T> operation, Consumer<@Nullable T> callback) {
     OpenLog current = log;
     context
         .committer()
         .runInBackground(
             () -> {
-              List<FeedPosition> positions =
+              T result =
                   current.tryReadIndex(
-                      "read messages",
-                      records -> new HistoryReader(current, records).findNewestPositions(maxCount));
-              return () -> callback.accept(positions == null ? List.of() : positions);
+                      "read messages", records -> operation.apply(current, records));
+              return () -> callback.accept(result);
             });
   }
 
@@ -464,24 +484,16 @@ public final class DiskChannelLog implements ChannelLog, Syncable, Closeable {
       long sinceMillis,
       long endPosition,
       Consumer<@Nullable FeedFloor> callback) {
-    OpenLog current = log;
-    context
-        .committer()
-        .runInBackground(
-            () -> {
-              Credential credential = getCredential(head.author());
-              FeedFloor floor =
-                  current.tryReadIndex(
-                      "read messages",
-                      records -> {
-                        Chain chain = current.getIndex().findChain(head, records);
-                        return chain == null || credential == null
-                            ? null
-                            : new RangeReader(channel, chain, records)
-                                .findFloor(credential, sinceMillis, endPosition);
-                      });
-              return () -> callback.accept(floor);
-            });
+    readInBackground(
+        (current, records) -> {
+          Credential credential = getCredential(head.author());
+          Chain chain = current.getIndex().findChain(head, records);
+          return chain == null || credential == null
+              ? null
+              : new RangeReader(channel, chain, records)
+                  .findFloor(credential, sinceMillis, endPosition);
+        },
+        callback);
   }
 
   @Override
@@ -569,6 +581,20 @@ public final class DiskChannelLog implements ChannelLog, Syncable, Closeable {
       context.reportFailure("prune messages", getDirectory(), e);
       requestCommit();
     }
+  }
+
+  @Override
+  public void evictMessages(long maxBytes) {
+    log.setMaxBytes(maxBytes);
+    long position = isPruning() ? 0 : budget.findEvictionPosition(log, maxBytes);
+    if (position > 0) {
+      pruneBefore(position);
+    }
+  }
+
+  /** Returns the size of the channel's files, as of at most a second ago. */
+  public long getStoredBytes() {
+    return budget.getStoredBytes(log);
   }
 
   /** Returns a position in the record of the oldest own post that is not saved, or else the end. */
@@ -782,6 +808,10 @@ public final class DiskChannelLog implements ChannelLog, Syncable, Closeable {
     } catch (StoreException e) {
       return null;
     }
+  }
+
+  private interface LogOperation<T> {
+    @Nullable T apply(OpenLog log, RecordReader records) throws IOException;
   }
 
   private interface FeedOperation<T> {

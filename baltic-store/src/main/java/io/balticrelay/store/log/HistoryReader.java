@@ -17,7 +17,9 @@ import io.balticrelay.store.row.Rows.OrderRow;
 import io.balticrelay.store.row.Rows.PostRow;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,18 +80,43 @@ public final class HistoryReader {
     }
   }
 
-  List<FeedPosition> findNewestPositions(int maxCount) throws IOException {
-    List<FeedPosition> positions = new ArrayList<>();
-    for (OrderRow row :
-        maxCount < 1 ? List.<OrderRow>of() : view.findNewest(null, maxCount, endPosition)) {
-      Message message =
-          records.readMessage(
-              view.getExtent(row.author(), row.branch(), row.sequence()), row.sequence());
-      if (message != null && !positions.contains(message.getPosition())) {
+  /** Returns null if one of the messages is damaged. */
+  @Nullable List<FeedPosition> findNewestPositions(
+      @Nullable ConversationPosition before, int maxCount) throws IOException {
+    Set<FeedPosition> positions = new LinkedHashSet<>();
+    for (ConversationPosition next = before; positions.size() < maxCount; ) {
+      List<OrderRow> rows = view.findNewest(next, maxCount - positions.size(), endPosition);
+      if (rows.isEmpty()) {
+        break;
+      }
+      for (OrderRow row : rows) {
+        Message message =
+            records.readMessage(
+                view.getExtent(row.author(), row.branch(), row.sequence()), row.sequence());
+        if (message == null) {
+          return null;
+        }
         positions.add(message.getPosition());
+        next = row.toConversationPosition();
       }
     }
-    return positions;
+    return new ArrayList<>(positions);
+  }
+
+  /** Implements {@code ChannelLog.findRecentTimestamp}. It reads only the index. */
+  long findRecentTimestamp(long messageCount) throws IOException {
+    ConversationPosition oldest = null;
+    for (long remainingCount = messageCount + 1;
+        remainingCount > 0;
+        remainingCount -= MAX_BATCH_COUNT) {
+      int batchCount = (int) Math.min(remainingCount, MAX_BATCH_COUNT);
+      List<OrderRow> rows = view.findNewest(oldest, batchCount, endPosition);
+      if (rows.size() < batchCount) {
+        return 0;
+      }
+      oldest = rows.get(batchCount - 1).toConversationPosition();
+    }
+    return oldest == null || oldest.clock() == 0 ? 0 : oldest.clock();
   }
 
   /** Returns the offset of a message, or of the copy that it repeats, or 0 if that is gone. */

@@ -56,6 +56,9 @@ public final class OpenLog implements Closeable {
   private static final int PRUNING_STEP_SEGMENT_COUNT = 4;
 
   private static final int FLOOR_RETRY_TICK_COUNT = 10;
+  private static final int CACHE_SEGMENT_COUNT = 24;
+  private static final int RECORD_OVERHEAD_BYTES = 430;
+  private static final int MIN_SEGMENT_BYTES = 4_096;
 
   private final ChannelId channel;
   private final StoreContext context;
@@ -271,6 +274,16 @@ public final class OpenLog implements Closeable {
     return context.recentRecords().findBody(directory, position);
   }
 
+  public SegmentDirectory getDirectory() {
+    return directory;
+  }
+
+  /** Divides the limit of a cache among its segments and its tombstones. */
+  void setMaxBytes(long maxBytes) {
+    writer.setMaxSegmentBytes(Math.max(MIN_SEGMENT_BYTES, maxBytes / CACHE_SEGMENT_COUNT));
+    tombstones.setMaxBytes(maxBytes / 16);
+  }
+
   ActiveSegment getSegment() {
     return writer.getSegment();
   }
@@ -325,6 +338,13 @@ public final class OpenLog implements Closeable {
       throw checkpointFailure;
     }
     context.reserve().requireReserve();
+    if (range != null && !header.author().equals(context.self())) {
+      context
+          .reserve()
+          .requireHeadroom(
+              RECORD_OVERHEAD_BYTES + range.range().getPayloadBytes(),
+              context.limits().getHeadroomBytes());
+    }
     RecordHeader written = writer.appendRecord(header, range);
     ActiveSegment segment = writer.getSegment();
     updateIndex(() -> index.addRecord(written, segment.getEndPosition(), segment.getHeaderBytes()));

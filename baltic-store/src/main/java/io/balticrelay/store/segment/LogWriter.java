@@ -21,11 +21,17 @@ public final class LogWriter {
   private final StoreContext context;
   private final SegmentDirectory directory;
   private ActiveSegment segment;
+  private long maxSegmentBytes = Long.MAX_VALUE;
 
   public LogWriter(StoreContext context, SegmentDirectory directory, ActiveSegment segment) {
     this.context = context;
     this.directory = directory;
     this.segment = segment;
+  }
+
+  /** Makes the segments smaller than the store's limit, so that each eviction deletes less. */
+  public void setMaxSegmentBytes(long maxSegmentBytes) {
+    this.maxSegmentBytes = maxSegmentBytes;
   }
 
   public ActiveSegment getSegment() {
@@ -40,7 +46,7 @@ public final class LogWriter {
    */
   public RecordHeader appendRecord(RecordHeader unsizedHeader, @Nullable VerifiedRange range)
       throws IOException {
-    if (segment.getSize() >= context.limits().segmentBytes()) {
+    if (segment.getSize() >= Math.min(maxSegmentBytes, context.limits().segmentBytes())) {
       startSegment();
     }
     // The body comes first in time, because the header holds its size.

@@ -39,12 +39,17 @@ public final class SegmentDirectory {
 
   private static final String INDEX_SUFFIX = ".index";
   private static final String DAMAGE_SUFFIX = ".damaged";
+
+  /** An empty file. It is named like a segment, so that a backup with a later floor has it too. */
+  private static final String CACHE_FILE_NAME = "cache.segment";
+
   private static final int POSITION_DIGIT_COUNT = 16;
 
   /** Returning devices fetch from the newest segments, so those stay as they are. */
   public static final int PLAIN_SEGMENT_COUNT = 8;
 
   private final Path path;
+  private volatile boolean isCache;
 
   /** The segments by their start positions. Never empty. */
   private final ConcurrentNavigableMap<Long, StoredSegment> segments =
@@ -59,6 +64,7 @@ public final class SegmentDirectory {
     this.path = path;
     addSegment(floorPosition);
     Set<String> names = new HashSet<>(Disk.listFileNames(path));
+    isCache = names.contains(CACHE_FILE_NAME);
     List<Long> deflatedSegments = new ArrayList<>();
     for (String name : names) {
       long position = parsePosition(name);
@@ -86,6 +92,24 @@ public final class SegmentDirectory {
 
   public static Path getChannelPath(Path storeDirectory, ChannelId channel) {
     return storeDirectory.resolve(CHANNEL_PREFIX + channel);
+  }
+
+  /** Returns whether the channel's directory {@code path} is known to be that of a cache. */
+  public static boolean isCache(Path path) {
+    return Files.exists(path.resolve(CACHE_FILE_NAME));
+  }
+
+  public boolean isCache() {
+    return isCache;
+  }
+
+  /** Durably creates the file that {@link #isCache} reports. */
+  public void markCache(StoreContext context) throws IOException {
+    context.lock().requireIntactStore();
+    Files.createDirectories(path);
+    context.disk().syncDirectory(context.getDirectory());
+    context.replaceFile(path.resolve(CACHE_FILE_NAME), output -> {});
+    isCache = true;
   }
 
   public Path getPath() {

@@ -9,6 +9,8 @@ import io.balticrelay.node.ChannelProgress;
 import io.balticrelay.protocol.channel.FetchPriority;
 import io.balticrelay.protocol.channel.SyncState;
 import io.balticrelay.protocol.identity.MemberId;
+import java.lang.reflect.Field;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
@@ -94,7 +96,7 @@ final class Application {
     Following following = device.getFollowing(channel);
     boolean wasFetched = following.isFetched();
     boolean wasFollowed = following.isFollowed;
-    following.isPaused |= priority == FetchPriority.PAUSED;
+    following.isPaused |= !priority.isFetched();
     following.mayHaveExtendedHistory |= sinceMillis < following.highestSinceMillis;
     following.highestSinceMillis = Math.max(following.highestSinceMillis, sinceMillis);
     deviceReader.isFollowPending = !wasFollowed;
@@ -109,7 +111,8 @@ final class Application {
                 ChannelOptions.DEFAULT.withPriority(priority).withSince(sinceMillis)));
     deviceReader.isFollowPending = false;
     following.isFollowed = true;
-    following.isPaused = priority == FetchPriority.PAUSED;
+    following.isPaused = !priority.isFetched();
+    following.isOnDemand = priority == FetchPriority.ON_DEMAND;
     following.sinceMillis = sinceMillis;
     following.behindMessageCount = -1;
     if (!wasFetched) {
@@ -122,8 +125,41 @@ final class Application {
     }
   }
 
+  /** Bypasses the minimum of {@link ChannelOptions#withMaxBytes}, which no history would reach. */
+  void limitChannel(ModelChannel channel, long maxBytes) {
+    world.traceStep("%s limits %s to %d bytes", device, channel, maxBytes);
+    ChannelOptions options = ChannelOptions.DEFAULT.withMaxBytes(0);
+    try {
+      Field field = ChannelOptions.class.getDeclaredField("maxBytes");
+      field.setAccessible(true);
+      field.set(options, maxBytes);
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("ChannelOptions has no field maxBytes", e);
+    }
+    Following following = device.getFollowing(channel);
+    if (maxBytes > 0) {
+      following.limitedMillis = Math.min(following.limitedMillis, world.getTimeMillis());
+    } else {
+      following.noHolderMillis = ModelPost.NEVER;
+    }
+    world.awaitResult(device.getNode().followChannel(channel.name, options));
+    following.maxBytes = maxBytes;
+    following.noHolderMillis =
+        maxBytes == 0 ? ModelPost.NEVER : Math.min(following.noHolderMillis, world.getTimeMillis());
+  }
+
+  void evictChannel(ModelChannel channel) {
+    unfollowChannel(channel);
+    world.traceStep("%s evicts %s", device, channel);
+    Following following = device.getFollowing(channel);
+    following.limitedMillis = Math.min(following.limitedMillis, world.getTimeMillis());
+    world.awaitResult(device.getNode().evictChannel(channel.name, Duration.ZERO));
+  }
+
   void unfollowChannel(ModelChannel channel) {
     world.traceStep("%s unfollows %s", device, channel);
+    device.getFollowing(channel).noHolderMillis = ModelPost.NEVER;
+    device.getFollowing(channel).maxBytes = 0;
     device.getFollowing(channel).isFollowed = false;
     device.getFollowing(channel).mayHaveExtendedHistory = true;
     getReader(channel).stopReading();
@@ -143,7 +179,7 @@ final class Application {
     world.traceStep("%s posts %d from %s", device, posts.size(), posts.get(0));
     BitSet predecessors = (BitSet) device.store.ownPosts.clone();
     for (ModelPost post : posts) {
-      if (!device.store.ownPosts.get(post.index) || world.mayBePruned(post)) {
+      if (!device.store.ownPosts.get(post.index) || device.mayHaveRemoved(post)) {
         recordAttempt(post, predecessors, roster);
       }
       predecessors.set(post.index);
@@ -233,7 +269,7 @@ final class Application {
           device.store.unsavedPosts.clear(post.index);
           if (failure == null) {
             recordReceipt(post, holders);
-          } else if (!world.mayBePruned(post)) {
+          } else if (!device.mayHaveRemoved(post)) {
             world.reportViolation("lost_stored_post", "%s was stored, but: %s", post, failure);
           }
         });
@@ -244,6 +280,9 @@ final class Application {
     world.traceStep("  %s is saved on %s", post, holderDevices);
     if (new HashSet<>(holders).size() < HOLDER_COUNT
         || holders.contains(device.id)
+        || holderDevices.stream()
+            .anyMatch(
+                holder -> holder.getFollowing(post.channel).noHolderMillis < post.postedMillis)
         || holders.stream().anyMatch(device.knownRevocations::contains)) {
       world.reportViolation("false_receipt", "%s is saved on %s", post, holderDevices);
     }
@@ -307,7 +346,7 @@ final class Application {
       if (following.behindMessageCount == progress.messageCount()
           && following.highestSinceMillis == 0
           && !following.isPaused
-          && channel.posts.stream().noneMatch(world::mayBePruned)) {
+          && channel.posts.stream().noneMatch(device::mayHaveRemoved)) {
         world.reportViolation(
             "forgotten_backlog",
             "%s was behind in %s with %d messages, and is current with the same",

@@ -29,7 +29,9 @@ enum Feature {
   READ_ERRORS,
   SEGMENT_DAMAGE,
   /** A kill that also drops unsynced writes, of one device or of all at once. */
-  POWER_LOSS;
+  POWER_LOSS,
+  /** {@code max_bytes}, on-demand channels and the eviction of unfollowed ones. */
+  BUDGETS;
 
   /** Lower seeds draw no feature from {@link #APPOINTMENTS} on, so they keep their workloads. */
   static final long FIRST_EXTENDED_SEED = 1_000_000_000_000L;
@@ -37,11 +39,14 @@ enum Feature {
   /** Likewise for {@link #POWER_LOSS}. */
   static final long FIRST_POWER_LOSS_SEED = 2_000_000_000_000L;
 
+  /** Likewise for {@link #BUDGETS}, which every seed from here on has. */
+  static final long FIRST_BUDGET_SEED = 3_000_000_000_000L;
+
   static Set<Feature> getCandidates(long seed) {
     return seed < FIRST_EXTENDED_SEED
         ? EnumSet.range(RESTARTS, SHARED_CLOCK_ERROR)
         : seed < FIRST_POWER_LOSS_SEED
             ? EnumSet.range(RESTARTS, SEGMENT_DAMAGE)
-            : EnumSet.allOf(Feature.class);
+            : EnumSet.range(RESTARTS, POWER_LOSS);
   }
 }

@@ -4,6 +4,15 @@ package io.balticrelay.testbed.histories;
 final class Following {
   boolean isFollowed;
   boolean isPaused;
+  boolean isOnDemand;
+
+  /** When the application first limited or evicted the channel. */
+  long limitedMillis = ModelPost.NEVER;
+
+  /** Since when {@code max_bytes} has applied without a break. */
+  long noHolderMillis = ModelPost.NEVER;
+
+  long maxBytes;
   long sinceMillis;
   long highestSinceMillis;
 
@@ -28,6 +37,10 @@ final class Following {
 
   /** The last time at which a step may have damaged a segment of the channel, or -1. */
   long damagedMillis = -1;
+
+  boolean wasLimited() {
+    return limitedMillis != ModelPost.NEVER;
+  }
 
   boolean isFetched() {
     return isFollowed && !isPaused;

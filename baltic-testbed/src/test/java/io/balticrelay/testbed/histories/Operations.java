@@ -71,6 +71,8 @@ final class Operations {
     addOperation(Feature.LOST_STATE, 2, diskFaults::deleteStateFiles);
     addOperation(Feature.LOST_DERIVED_FILES, 2, diskFaults::deleteDerivedFiles);
     addOperation(Feature.READ_ERRORS, 2, diskFaults::injectTransientReadErrors);
+    addOperation(Feature.BUDGETS, 2, this::limitChannel);
+    addOperation(Feature.BUDGETS, 3, device -> world.awaitResult(postMessages(device, 60)));
     addOperation(Feature.POWER_LOSS, 2, Device::losePower);
     addOperation(Feature.POWER_LOSS, 4, this::losePowerDuringPost);
   }
@@ -208,6 +210,9 @@ final class Operations {
     if (world.features.contains(Feature.PAUSING) && world.drawChance(0.35)) {
       priority = FetchPriority.PAUSED;
     }
+    if (world.features.contains(Feature.BUDGETS) && world.drawChance(0.12)) {
+      priority = FetchPriority.ON_DEMAND;
+    }
     long sinceMillis = 0;
     if (world.features.contains(Feature.SINCE) && world.drawChance(0.6)) {
       sinceMillis =
@@ -215,6 +220,28 @@ final class Operations {
               - world.drawLogUniform(3 * DAY_MILLIS);
     }
     device.application.followChannel(channel, priority, sinceMillis);
+  }
+
+  /** Limits at most a third of a channel's devices, so that its posts can be saved. */
+  private void limitChannel(Device device) throws IOException {
+    ModelChannel channel = drawFollowedChannel(device);
+    if (channel == null
+        || world.devices.stream()
+                .filter(other -> other != device && other.getFollowing(channel).wasLimited())
+                .count()
+            >= world.devices.size() / 3) {
+      return;
+    }
+    if (world.drawChance(0.15)) {
+      device.application.evictChannel(channel);
+    } else {
+      device.application.limitChannel(
+          channel, world.drawChance(0.15) ? 0 : 8_192 + world.drawLogUniform(200_000));
+    }
+    if (world.features.contains(Feature.RESTARTS) && world.drawChance(0.3)) {
+      world.runFor(world.drawLogUniform(3_000));
+      device.killProcess();
+    }
   }
 
   private void unfollowChannel(Device device) {

@@ -32,7 +32,7 @@ final class PageCheck {
     this.world = world;
     this.device = device;
     Following following = device.getFollowing(channel);
-    hasAllBranches = following.isFetched() && following.sinceMillis == 0;
+    hasAllBranches = following.isFetched() && following.sinceMillis == 0 && !following.wasLimited();
     hasOneWrongClockAtMost =
         world.devices.stream().filter(other -> other.hasHadWrongClock).count() <= 1;
     HistoryQuery query = firstQuery.withLimit(4 + (int) world.drawLogUniform(500));
@@ -59,7 +59,7 @@ final class PageCheck {
     if (post != null && !postIndexes.get(post.index)) {
       postIndexes.set(post.index);
       posts.add(post);
-    } else if (post != null) {
+    } else if (post != null && !device.mayLackOriginal(post)) {
       world.reportViolation("page_duplicate", "the pages of %s repeat %s", device, post);
     }
   }

@@ -47,7 +47,12 @@ final class QuietPeriod {
     for (Device device : onlineDevices) {
       device.host.setLink(Device.NORMAL_LINK);
       device.bringOnline();
-      reachablePosts.or(device.store.heldPosts);
+      device.store.heldPosts.stream()
+          .filter(
+              index ->
+                  !device.getFollowing(world.posts.get(index).channel).wasLimited()
+                      || areAllCopiesOnline())
+          .forEach(reachablePosts::set);
     }
     awaitLinks();
     world.runFor(STEP_MILLIS);
@@ -63,10 +68,17 @@ final class QuietPeriod {
     for (Device device : onlineDevices) {
       checkCurrent(device);
       checkSaved(device);
+      checkLimits(device);
       checkFiles(device, statuses.get(device));
     }
     recordAnnouncedMembers();
     checkBlockedPosts();
+  }
+
+  /** Then a post that a limited device has handed over is within reach too. */
+  private boolean areAllCopiesOnline() {
+    return isEverybodyOnline
+        && world.devices.stream().allMatch(device -> device.storeReplacedMillis < 0);
   }
 
   private NodeStatus readStatus(Device device) {
@@ -93,7 +105,7 @@ final class QuietPeriod {
   private boolean isRequested(Device device, ModelPost post) {
     Following following = device.getFollowing(post.channel);
     return following.isFetched()
-        && !world.mayBePruned(post)
+        && !device.mayHaveRemoved(post)
         && !world.mayBeExcluded(post, following.sinceMillis);
   }
 
@@ -121,13 +133,32 @@ final class QuietPeriod {
 
   private void checkClaims(Device device) {
     for (ModelChannel channel : world.channels) {
-      if (device.getFollowing(channel).isFetched() && canRead(device, channel)) {
+      Following following = device.getFollowing(channel);
+      if (following.isFollowed && (following.isOnDemand || following.wasLimited())) {
+        checkLimitedPages(device, channel, HistoryQuery.NEWEST);
+        checkLimitedPages(device, channel, HistoryQuery.NEWEST.withPreview());
+      } else if (following.isFetched() && canRead(device, channel)) {
         PageCheck page = new PageCheck(world, device, channel, HistoryQuery.NEWEST);
         for (ModelPost post : channel.posts) {
           if (page.isComplete && isOwed(device, post) && !page.postIndexes.get(post.index)) {
             world.reportViolation("false_caught_up", "%s is current without %s", device, post);
           }
         }
+      }
+    }
+  }
+
+  /** Complete pages of a limited device have every post, wherever they come from. */
+  private void checkLimitedPages(Device device, ModelChannel channel, HistoryQuery query) {
+    PageCheck page = new PageCheck(world, device, channel, query);
+    for (ModelPost post : channel.posts) {
+      if (page.isComplete
+          && !channel.isPrivate()
+          && reachablePosts.get(post.index)
+          && !world.mayBePruned(post)
+          && !world.mayBeExcluded(post, device.getFollowing(channel).highestSinceMillis)
+          && !page.postIndexes.get(post.index)) {
+        world.reportViolation("false_complete", "the pages of %s lack %s", device, post);
       }
     }
   }
@@ -147,7 +178,9 @@ final class QuietPeriod {
       earlierPages.add(page);
       for (int index : knownPosts) {
         ModelPost post = world.posts.get(index);
-        if (post.channel == channel && !page.postIndexes.get(index) && !world.mayBePruned(post)) {
+        if (post.channel == channel
+            && !page.postIndexes.get(index)
+            && !device.mayHaveRemoved(post)) {
           world.reportViolation(
               "deleted", "%s has delivered %s, and no longer has it", device, post);
         }
@@ -245,6 +278,25 @@ final class QuietPeriod {
     }
   }
 
+  /**
+   * A cache that has handed its log over, and has no unsaved post, is within its limit or empty.
+   */
+  private void checkLimits(Device device) {
+    readStatus(device)
+        .channels()
+        .forEach(
+            (name, progress) -> {
+              ChannelProgress.Budget budget = progress.budget();
+              if (budget.maxBytes() > 0
+                  && !budget.isHandingOver()
+                  && progress.unsavedCount() == 0
+                  && budget.storedBytes() > budget.maxBytes()
+                  && progress.floorOffset() < progress.messageCount()) {
+                world.reportViolation("over_limit", "%s has %s in %s", device, progress, name);
+              }
+            });
+  }
+
   private void checkSaved(Device device) {
     for (int index : device.store.unsavedPosts.stream().toArray()) {
       ModelPost post = world.posts.get(index);
@@ -257,9 +309,12 @@ final class QuietPeriod {
           onlineDevices.stream()
               .filter(other -> other != device)
               .map(other -> other.getFollowing(post.channel))
-              .filter(other -> !(other.isFollowed && other.isPaused))
+              .filter(other -> !(other.isFollowed && other.isPaused) && !other.wasLimited())
               .count();
-      if (!mayPost || candidateCount < Application.HOLDER_COUNT) {
+      // A replica needs the earlier posts, which a limited author may have left to offline holders.
+      boolean mayLackOwnFeed =
+          device.getFollowing(post.channel).wasLimited() && !areAllCopiesOnline();
+      if (!mayPost || mayLackOwnFeed || candidateCount < Application.HOLDER_COUNT) {
         continue;
       }
       if (isAwaitingUnreachablePost(device, post.channel)) {

@@ -36,6 +36,7 @@ final class RandomHistory {
       long deliveryCount,
       long prunedErrorCount,
       long forgottenBacklogExcuseCount,
+      long evictedOriginalExcuseCount,
       Map<String, String> violations) {}
 
   private RandomHistory(World world) {
@@ -57,6 +58,9 @@ final class RandomHistory {
     SeededEntropy.seedThread(seed);
     try {
       RandomHistory history = new RandomHistory(world);
+      if (seed >= Feature.FIRST_BUDGET_SEED) {
+        world.features.add(Feature.BUDGETS);
+      }
       history.createDeployment(deviceCount, Feature.getCandidates(seed));
       for (int round = 1; round <= ROUND_COUNT; round++) {
         history.runRound(round == ROUND_COUNT);
@@ -77,6 +81,7 @@ final class RandomHistory {
         world.deliveryCount,
         world.prunedErrorCount,
         world.forgottenBacklogExcuseCount,
+        world.evictedOriginalExcuseCount,
         world.violations);
   }
 

@@ -52,6 +52,10 @@ final class NettyNetwork implements Network {
   final EventLoop eventLoop;
   final TlsSecurity security;
   final PacketCodec codec = new PacketCodec();
+
+  // The IP bytes of all sockets.
+  long receivedBytes;
+  long sentBytes;
   PacedTransport transport;
 
   /** The inbound TCP connections whose peer is not yet authenticated, the oldest first. */

@@ -31,6 +31,9 @@ import org.slf4j.LoggerFactory;
 final class TcpSocket extends ChannelInboundHandlerAdapter implements Network.Socket {
   private static final Logger LOGGER = LoggerFactory.getLogger(TcpSocket.class);
 
+  /** The length prefix, and the headers of one TLS record and one TCP segment over IPv4. */
+  private static final int PACKET_OVERHEAD_BYTES = 2 + 22 + 52;
+
   private static final WriteBufferWaterMark QUEUE_LIMITS =
       new WriteBufferWaterMark(Network.MAX_TCP_QUEUE_BYTES, Network.MAX_TCP_QUEUE_BYTES);
 
@@ -102,6 +105,7 @@ final class TcpSocket extends ChannelInboundHandlerAdapter implements Network.So
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     ByteBuf bytes = (ByteBuf) message;
+    network.receivedBytes += bytes.readableBytes() + PACKET_OVERHEAD_BYTES;
     Packet packet = network.codec.decodePacket(bytes);
     bytes.release();
     if (packet != null && isAuthenticated) {
@@ -126,6 +130,7 @@ final class TcpSocket extends ChannelInboundHandlerAdapter implements Network.So
   @Override
   public void sendPacket(Packet packet, InetSocketAddress recipient) {
     if (channel.isWritable()) {
+      network.sentBytes += packet.getByteCount() + PACKET_OVERHEAD_BYTES;
       ByteBuf bytes = channel.alloc().directBuffer(Short.BYTES + packet.getByteCount());
       channel.write(PacketCodec.encodePacket(packet, bytes.writeShort(packet.getByteCount())));
       // NIO discards what is flushed before the connect completes, the ClientHello included.

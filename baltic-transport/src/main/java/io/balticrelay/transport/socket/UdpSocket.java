@@ -10,6 +10,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.DatagramPacket;
 import java.io.IOException;
+import java.net.Inet6Address;
 import java.net.InetSocketAddress;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -37,6 +38,11 @@ final class UdpSocket extends ChannelInboundHandlerAdapter implements Network.So
     this.packetHandler = packetHandler;
   }
 
+  /** Returns the size of the IP and UDP headers. */
+  private static int getHeaderBytes(InetSocketAddress peer) {
+    return peer.getAddress() instanceof Inet6Address ? 48 : 28;
+  }
+
   Channel getChannel() {
     return context.channel();
   }
@@ -52,6 +58,7 @@ final class UdpSocket extends ChannelInboundHandlerAdapter implements Network.So
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     DatagramPacket datagram = (DatagramPacket) message;
+    network.receivedBytes += datagram.content().readableBytes() + getHeaderBytes(datagram.sender());
     Packet packet = network.codec.decodePacket(datagram.content());
     datagram.release();
     if (packet != null) {
@@ -93,6 +100,7 @@ final class UdpSocket extends ChannelInboundHandlerAdapter implements Network.So
   @Override
   public void sendPacket(Packet packet, InetSocketAddress recipient) {
     if (getChannel().isOpen()) {
+      network.sentBytes += packet.getByteCount() + getHeaderBytes(recipient);
       ByteBuf bytes =
           PacketCodec.encodePacket(packet, context.alloc().directBuffer(packet.getByteCount()));
       context.write(

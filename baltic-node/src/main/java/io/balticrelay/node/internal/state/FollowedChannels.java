@@ -30,21 +30,23 @@ public final class FollowedChannels {
   private final Map<String, ChannelId> idsByName = new ConcurrentHashMap<>();
   private final Map<ChannelId, String> namesById = new ConcurrentHashMap<>();
 
-  /** The priorities other than NORMAL, by name. Replaced on each change. */
-  private volatile Map<String, FetchPriority> priorities;
-
-  /** The positive values of the option {@code since}, by name. Replaced on each change. */
-  private volatile Map<String, Long> sinceMillisByName;
+  private final ChannelOptionMap<FetchPriority> priorities;
+  private final ChannelOptionMap<Long> sinceMillis;
+  private final ChannelOptionMap<Long> maxBytes;
 
   public FollowedChannels(NodeConfiguration configuration) throws IOException {
     this.configuration = configuration;
     List<String> names = configuration.readChannels();
     checkCount(new HashSet<>(names).size());
     names.forEach(this::indexName);
-    priorities = configuration.readPriorities();
+    priorities =
+        new ChannelOptionMap<>(
+            configuration.readPriorities(), FetchPriority.NORMAL, configuration::writePriorities);
+    maxBytes =
+        new ChannelOptionMap<>(configuration.readMaxBytes(), 0L, configuration::writeMaxBytes);
     Map<String, Long> storedSinceMillis = new TreeMap<>(configuration.readSinceMillis());
     storedSinceMillis.values().removeIf(millis -> millis > MAX_STORED_SINCE_MILLIS);
-    sinceMillisByName = storedSinceMillis;
+    sinceMillis = new ChannelOptionMap<>(storedSinceMillis, 0L, configuration::writeSinceMillis);
     try {
       removeUnfollowedOptions();
     } catch (StoreException e) {
@@ -87,8 +89,14 @@ public final class FollowedChannels {
     return new TreeMap<>(namesById);
   }
 
+  /** Returns the priority of the backlog, which is paused for a channel that is on demand. */
   public FetchPriority getPriority(String name) {
-    return priorities.getOrDefault(name, FetchPriority.NORMAL);
+    FetchPriority priority = getConfiguredPriority(name);
+    return priority.isFetched() ? priority : FetchPriority.PAUSED;
+  }
+
+  public FetchPriority getConfiguredPriority(String name) {
+    return priorities.getValue(name);
   }
 
   public synchronized void addChannel(String name, ChannelOptions options) {
@@ -97,12 +105,9 @@ public final class FollowedChannels {
       checkCount(idsByName.size() + 1);
       removeUnfollowedOptions();
     }
-    if (options.getSinceMillis() != null) {
-      setSinceMillis(name, options.getSinceMillis());
-    }
-    if (options.getPriority() != null) {
-      setPriority(name, options.getPriority());
-    }
+    sinceMillis.setValue(name, options.getSinceMillis());
+    priorities.setValue(name, options.getPriority());
+    maxBytes.setValue(name, options.getMaxBytes());
     if (isNew) {
       writeNames(List.of(name));
     }
@@ -110,40 +115,16 @@ public final class FollowedChannels {
 
   /** A failed call, a crash or an edit of the files can leave options without their channel. */
   private void removeUnfollowedOptions() {
-    Map<String, Long> newSinceMillis = new TreeMap<>(sinceMillisByName);
-    if (newSinceMillis.keySet().retainAll(idsByName.keySet())) {
-      configuration.writeSinceMillis(newSinceMillis);
-      sinceMillisByName = newSinceMillis;
-    }
-    Map<String, FetchPriority> newPriorities = new TreeMap<>(priorities);
-    if (newPriorities.keySet().retainAll(idsByName.keySet())) {
-      configuration.writePriorities(newPriorities);
-      priorities = newPriorities;
-    }
-  }
-
-  private void setPriority(String name, FetchPriority priority) {
-    if (priority != getPriority(name)) {
-      Map<String, FetchPriority> newPriorities = new TreeMap<>(priorities);
-      newPriorities.put(name, priority);
-      newPriorities.remove(name, FetchPriority.NORMAL);
-      configuration.writePriorities(newPriorities);
-      priorities = newPriorities;
-    }
+    List.of(sinceMillis, priorities, maxBytes)
+        .forEach(option -> option.retainChannels(idsByName.keySet()));
   }
 
   public long getSinceMillis(String name) {
-    return sinceMillisByName.getOrDefault(name, 0L);
+    return sinceMillis.getValue(name);
   }
 
-  private void setSinceMillis(String name, long sinceMillis) {
-    if (sinceMillis != getSinceMillis(name)) {
-      Map<String, Long> values = new TreeMap<>(sinceMillisByName);
-      values.put(name, sinceMillis);
-      values.remove(name, 0L);
-      configuration.writeSinceMillis(values);
-      sinceMillisByName = values;
-    }
+  public long getMaxBytes(String name) {
+    return maxBytes.getValue(name);
   }
 
   private void indexName(String name) {
@@ -162,8 +143,9 @@ public final class FollowedChannels {
   public void applyChannel(String name, Messaging messaging) {
     ChannelId id = ChannelId.fromName(name);
     messaging.followChannel(id);
+    messaging.setMaxBytes(id, getMaxBytes(name));
     messaging.setSince(id, getSinceMillis(name));
-    messaging.setPriority(id, getPriority(name));
+    messaging.setPriority(id, getConfiguredPriority(name));
   }
 
   public synchronized void addAll(Collection<String> names) {
@@ -184,11 +166,10 @@ public final class FollowedChannels {
   public synchronized void removeChannel(String name) {
     Set<String> allNames = new TreeSet<>(idsByName.keySet());
     if (allNames.remove(name)) {
-      setPriority(name, FetchPriority.NORMAL);
       configuration.writeChannels(allNames);
       idsByName.remove(name);
       namesById.remove(ChannelId.fromName(name));
-      setSinceMillis(name, 0);
+      removeUnfollowedOptions();
     }
   }
 

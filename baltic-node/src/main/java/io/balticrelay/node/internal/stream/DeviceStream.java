@@ -31,6 +31,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +46,7 @@ public final class DeviceStream {
 
   private final Path directory;
   private final StoreStreams streams;
+  private final Predicate<ChannelId> isCache;
   private final FollowedChannels followedChannels;
   private final MessageFactory messageFactory;
   private final Random random;
@@ -63,11 +65,13 @@ public final class DeviceStream {
   public DeviceStream(
       Path directory,
       StoreStreams streams,
+      Predicate<ChannelId> isCache,
       FollowedChannels followedChannels,
       MessageFactory messageFactory,
       Random random) {
     this.directory = directory;
     this.streams = streams;
+    this.isCache = isCache;
     this.followedChannels = followedChannels;
     this.messageFactory = messageFactory;
     this.random = random;
@@ -270,6 +274,9 @@ public final class DeviceStream {
     if (!isPruned && cursor.offset() > 0) {
       List<IndexRecord> records = index.readRecords(cursor.offset() - 1, 1);
       hash = records.isEmpty() ? null : records.get(0).streamHash();
+      if (hash != null && records.get(0).isDropped() && hash != cursor.prefixHash()) {
+        return true; // It cannot be checked, and its reader meets the kept record of the same gap.
+      }
     }
     int salt = hash == null ? 0 : hash ^ cursor.prefixHash();
     if ((hash == null && !isPruned) || (salt != 0 && !log.isValidSalt(salt))) {
@@ -505,7 +512,7 @@ public final class DeviceStream {
         log.getIndex().close();
         log = null;
       }
-      log = log == null ? new DeviceStreamLog(directory, files, streams, random) : log;
+      log = log == null ? new DeviceStreamLog(directory, files, streams, isCache, random) : log;
       log.setChannels(names.keySet());
       T result = action.runAction(log, names);
       heldCounts = log.getMerger().countHeldMessages();

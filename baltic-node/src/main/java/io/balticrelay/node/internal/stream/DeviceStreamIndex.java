@@ -15,7 +15,9 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -29,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DeviceStreamIndex implements Closeable {
   static final int SEGMENT_RECORD_COUNT = 65_536;
-  private static final int RECORD_BYTES = 40;
+  private static final int RECORD_BYTES = IndexRecord.BYTES + Integer.BYTES;
   private static final int MAX_RECENT_COUNT = 1024;
 
   /**
@@ -41,6 +43,7 @@ public final class DeviceStreamIndex implements Closeable {
   private static final int UNPADDED_APPEND_COUNT = 32;
 
   private static final String SEGMENT_SUFFIX = ".order";
+  private static final String SPARSE_SUFFIX = ".sparse";
 
   private final Path directory;
   private final DeviceStreamFiles orderFiles;
@@ -51,6 +54,9 @@ public final class DeviceStreamIndex implements Closeable {
   private long paddedCount;
 
   private long appendCount;
+
+  /** The indexes of the segments that have only a {@link SparseSegment}. */
+  private final Set<Long> sparseIndexes = new HashSet<>();
 
   /** The last records, from which readers at the end of the stream are served. */
   private final List<IndexRecord> recentRecords = new ArrayList<>();
@@ -71,11 +77,14 @@ public final class DeviceStreamIndex implements Closeable {
         String name = file.getFileName().toString();
         if (name.matches("[0-9a-f]{16}" + Pattern.quote(SEGMENT_SUFFIX))) {
           indexes.add(Identifiers.parseHex(name.replace(SEGMENT_SUFFIX, "")));
+        } else if (name.matches("[0-9a-f]{16}" + Pattern.quote(SPARSE_SUFFIX))) {
+          sparseIndexes.add(Identifiers.parseHex(name.replace(SPARSE_SUFFIX, "")));
         }
       }
     }
     if (!indexes.isEmpty()) {
-      firstSegmentIndex = indexes.first();
+      sparseIndexes.removeAll(indexes);
+      firstSegmentIndex = sparseIndexes.stream().reduce(indexes.first(), Math::min);
       recordCount =
           indexes.last() * SEGMENT_RECORD_COUNT
               + Files.size(getSegmentPath(indexes.last())) / RECORD_BYTES;
@@ -83,6 +92,7 @@ public final class DeviceStreamIndex implements Closeable {
       DurableFiles.syncFile(getSegmentPath(indexes.last()));
       recordCount -= countPaddingRecords(indexes.last());
     }
+    sparseIndexes.removeIf(index -> index >= recordCount / SEGMENT_RECORD_COUNT);
   }
 
   private int countPaddingRecords(long segmentIndex) throws IOException {
@@ -115,6 +125,13 @@ public final class DeviceStreamIndex implements Closeable {
       return new ArrayList<>(recentRecords.subList((int) recentIndex, end));
     }
     int start = (int) (after % SEGMENT_RECORD_COUNT);
+    if (sparseIndexes.contains(after / SEGMENT_RECORD_COUNT)) {
+      byte[] bytes = orderFiles.readFile(getSparsePath(after / SEGMENT_RECORD_COUNT));
+      return bytes.length > Integer.BYTES && hasValidChecksum(bytes, 0, bytes.length)
+          ? SparseSegment.decodeRecords(
+              bytes, start, (int) Math.min(SEGMENT_RECORD_COUNT, (long) start + maxCount))
+          : List.of();
+    }
     Path path = getSegmentPath(after / SEGMENT_RECORD_COUNT);
     int count = (int) Math.min(maxCount, DurableFiles.readFileBytes(path) / RECORD_BYTES - start);
     List<IndexRecord> records = new ArrayList<>();
@@ -202,6 +219,7 @@ public final class DeviceStreamIndex implements Closeable {
         index--) {
       Files.deleteIfExists(getSegmentPath(index));
       Files.deleteIfExists(getHashesPath(index));
+      deleteSparseSegment(index);
       firstSegmentIndex = Math.min(firstSegmentIndex, index);
     }
     if (count % SEGMENT_RECORD_COUNT != 0) {
@@ -239,12 +257,55 @@ public final class DeviceStreamIndex implements Closeable {
   /** Keeps only the stream hashes of those records, by which cursors are checked. */
   void deleteSegmentsBefore(long floor) throws IOException {
     for (; getFloor() < floor; firstSegmentIndex++) {
+      if (deleteSparseSegment(firstSegmentIndex)) {
+        continue;
+      }
       List<IndexRecord> records = readRecords(getFloor(), SEGMENT_RECORD_COUNT);
       ByteBuffer hashes = ByteBuffer.allocate(records.size() * Integer.BYTES);
       records.forEach(record -> hashes.putInt(record.streamHash()));
       DurableFiles.replaceFile(getHashesPath(firstSegmentIndex), hashes.array());
       Files.deleteIfExists(getSegmentPath(firstSegmentIndex));
     }
+  }
+
+  /** Returns the number of the record before each sealed segment that is not sparse. */
+  List<Long> listFullSegments() {
+    List<Long> starts = new ArrayList<>();
+    for (long after = getFloor();
+        after + SEGMENT_RECORD_COUNT < recordCount;
+        after += SEGMENT_RECORD_COUNT) {
+      if (!sparseIndexes.contains(after / SEGMENT_RECORD_COUNT)) {
+        starts.add(after);
+      }
+    }
+    return starts;
+  }
+
+  boolean hasSparseSegmentAfter(long number) {
+    return sparseIndexes.stream().anyMatch(index -> (index + 1) * SEGMENT_RECORD_COUNT > number);
+  }
+
+  /** Replaces one of {@link #listFullSegments}, unless it is damaged. */
+  void compactSegment(long after, Predicate<IndexRecord> isEvicted) throws IOException {
+    long index = after / SEGMENT_RECORD_COUNT;
+    List<IndexRecord> records = readRecords(after, SEGMENT_RECORD_COUNT);
+    if (records.size() == SEGMENT_RECORD_COUNT) {
+      byte[] bytes = SparseSegment.encodeRecords(records, isEvicted);
+      writeChecksum(bytes, 0, bytes.length);
+      DurableFiles.replaceFile(getSparsePath(index), bytes);
+      sparseIndexes.add(index);
+      Files.deleteIfExists(getSegmentPath(index));
+    }
+  }
+
+  /** Returns whether that was the segment's only file. */
+  private boolean deleteSparseSegment(long index) throws IOException {
+    Files.deleteIfExists(getSparsePath(index));
+    return sparseIndexes.remove(index);
+  }
+
+  private Path getSparsePath(long index) {
+    return directory.resolve(Identifiers.formatHex(index) + SPARSE_SUFFIX);
   }
 
   /** Returns the checkpoint, or null if it is missing or damaged. */
@@ -316,6 +377,15 @@ public final class DeviceStreamIndex implements Closeable {
 
     /** Marks an overtaken message at which readers that skip it are told of a gap. */
     static final int REPORTED_FLAG = 1 << 29;
+
+    /** Marks the substitute for a record that a {@link SparseSegment} lacks. It is not stored. */
+    static final int DROPPED_FLAG = 1 << 28;
+
+    static final int BYTES = 36;
+
+    boolean isDropped() {
+      return (flags & DROPPED_FLAG) != 0;
+    }
 
     static IndexRecord fromEntry(StreamEntry entry, int flags, int previousStreamHash) {
       long hash = Identifiers.mixBits(entry.channel().value() + entry.offset());

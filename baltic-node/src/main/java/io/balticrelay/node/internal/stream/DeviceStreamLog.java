@@ -23,6 +23,7 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.BinaryOperator;
+import java.util.function.Predicate;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -37,6 +38,7 @@ final class DeviceStreamLog {
 
   private final DeviceStreamIndex index;
   private final StoreStreams streams;
+  private final OrderCompactor compactor;
   private final Set<ChannelId> channelsWithOvertakenMessages = new HashSet<>();
   private final Random random;
   private StreamMerger merger;
@@ -51,10 +53,16 @@ final class DeviceStreamLog {
   private long checkpointWorkCount;
   private int lastStreamHash;
 
-  DeviceStreamLog(Path directory, DeviceStreamFiles files, StoreStreams streams, Random random)
+  DeviceStreamLog(
+      Path directory,
+      DeviceStreamFiles files,
+      StoreStreams streams,
+      Predicate<ChannelId> isCache,
+      Random random)
       throws IOException {
     this.index = new DeviceStreamIndex(directory, files);
     this.streams = streams;
+    this.compactor = new OrderCompactor(index, streams, isCache);
     this.random = random;
     WireReader checkpoint = index.readCheckpoint();
     long floor = checkpoint == null ? 0 : checkpoint.readVarint();
@@ -76,7 +84,8 @@ final class DeviceStreamLog {
       merger = StreamMerger.readFrom(checkpoint, streams);
     }
     checkpointWorkCount = recordCount;
-    if (index.getFloor() > Math.min(floor, recordCount)) {
+    if (index.getFloor() > Math.min(floor, recordCount)
+        || index.hasSparseSegmentAfter(recordCount)) {
       resetOrder("its first records are missing");
     } else {
       replayRecords(recordCount);
@@ -234,6 +243,7 @@ final class DeviceStreamLog {
   void resetOrder(String cause) throws IOException {
     LoggerFactory.getLogger(BalticNode.class).warn("rebuilding the device stream: {}", cause);
     index.truncateRecords(0);
+    compactor.resetUsage();
     merger = new StreamMerger(streams);
     lastStreamHash = 0;
     writeCheckpoint();
@@ -259,6 +269,8 @@ final class DeviceStreamLog {
           writer.writeList(skippedChannels, ChannelId::writeTo);
           merger.writeTo(writer);
         });
+    // A sparse segment leaves no hashes.
+    compactor.compactSegments(merger.getScannedChannels());
     index.deleteSegmentsBefore(floor);
     checkpointWorkCount = getWorkCount();
   }

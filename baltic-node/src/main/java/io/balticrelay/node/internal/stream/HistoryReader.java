@@ -5,6 +5,8 @@ import io.balticrelay.node.HistoryQuery;
 import io.balticrelay.node.Message;
 import io.balticrelay.node.MessageId;
 import io.balticrelay.node.internal.state.NodeServices;
+import io.balticrelay.protocol.budget.PeerPage;
+import io.balticrelay.protocol.channel.FetchPriority;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.message.ConversationPosition;
 import io.balticrelay.protocol.message.MessageRange;
@@ -27,7 +29,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Merges a page of the store's history with the protocol's preview. */
+/** Merges a page of the store's history with the protocol's preview, or with a page of a peer. */
 public final class HistoryReader {
   private final NodeServices services;
   private final MessageFactory messageFactory;
@@ -50,9 +52,71 @@ public final class HistoryReader {
               boolean isCaughtUp = messaging.getChannelStatus(channel).isCaughtUp();
               List<VerifiedRange> preview =
                   query.includesPreview() ? List.copyOf(messaging.getPreview(channel)) : List.of();
-              return new ProtocolSnapshot(preview, isCaughtUp);
+              return new ProtocolSnapshot(preview, isCaughtUp, null);
             })
-        .thenCompose(snapshot -> readPageAfterRebuild(name, query, snapshot));
+        .thenCompose(
+            snapshot ->
+                readPageAfterRebuild(name, query, snapshot)
+                    .thenCompose(page -> completeFromPeer(name, query, page)));
+  }
+
+  /** Replaces a {@code page} that reaches into history which the device will not fetch. */
+  private CompletableFuture<History> completeFromPeer(
+      String name, HistoryQuery query, History page) {
+    ChannelId channel = ChannelId.fromName(name);
+    ConversationPosition before = query.getBefore();
+    boolean isOnDemand =
+        services.followedChannels().getConfiguredPriority(name) == FetchPriority.ON_DEMAND;
+    if (!isOnDemand && !services.store().isCache(channel)) {
+      return CompletableFuture.completedFuture(page);
+    }
+    History incomplete = new History(page.messages(), page.next(), false);
+    return services
+        .diskReads()
+        .submitRead(() -> isOnDemand || mayLackEvictedMessages(channel, page))
+        .thenCompose(
+            isPartial -> {
+              if (!isPartial
+                  || !query.includesPreview()
+                  || (before != null && before.clock() == 0)) {
+                return CompletableFuture.completedFuture(isPartial ? incomplete : page);
+              }
+              return fetchPage(name, query)
+                  .thenCompose(
+                      fetched ->
+                          fetched.isPresent()
+                              ? readPageAfterRebuild(
+                                  name,
+                                  query,
+                                  new ProtocolSnapshot(
+                                      fetched.get().ranges(),
+                                      fetched.get().isComplete(),
+                                      fetched.get().oldest()))
+                              : CompletableFuture.completedFuture(incomplete));
+            });
+  }
+
+  private boolean mayLackEvictedMessages(ChannelId channel, History page) {
+    long evictedClock = services.store().getMaxEvictedClock(channel);
+    return evictedClock > 0
+        && (page.next() == null || ConversationPosition.parse(page.next()).clock() <= evictedClock);
+  }
+
+  private CompletableFuture<Optional<PeerPage>> fetchPage(String name, HistoryQuery query) {
+    return services
+        .calls()
+        .submitCall(
+            promise -> {
+              services.followedChannels().checkFollowed(name);
+              services
+                  .getProtocol()
+                  .getMessaging()
+                  .fetchPage(
+                      ChannelId.fromName(name),
+                      query.getBefore(),
+                      query.getLimit(),
+                      page -> promise.setResult(Optional.ofNullable(page)));
+            });
   }
 
   /** Reads once more after the rebuild, if the first read finds the index damaged. */
@@ -95,12 +159,16 @@ public final class HistoryReader {
     boolean isComplete = snapshot.isCaughtUp();
     long payloadBytes = 0;
     StoredMessage last = null;
+    ConversationPosition oldest = snapshot.oldest();
     HistoryQuery scan = query;
     while (true) {
       HistoryPage page = readStoredPage(name, scan, snapshot.preview());
       isComplete &= !page.hasDamage();
       boolean hasOmission = false;
       for (StoredMessage message : page.messages()) {
+        if (oldest != null && message.getConversationPosition().compareTo(oldest) < 0) {
+          return new History(messages, oldest.toString(), isComplete);
+        }
         int messageCount = messages.size();
         int messageBytes = message.payload().remaining();
         if (messageCount == query.getLimit()
@@ -114,7 +182,8 @@ public final class HistoryReader {
       }
       String next = getNextPosition(page) == null ? null : formatPosition(last);
       if (next == null || !hasOmission) {
-        return new History(messages, next, isComplete);
+        return new History(
+            messages, next == null && oldest != null ? oldest.toString() : next, isComplete);
       }
       scan =
           query
@@ -220,5 +289,9 @@ public final class HistoryReader {
         : null;
   }
 
-  private record ProtocolSnapshot(List<VerifiedRange> preview, boolean isCaughtUp) {}
+  /**
+   * With {@code oldest}, the {@code preview} is a peer's page, before which messages are missing.
+   */
+  private record ProtocolSnapshot(
+      List<VerifiedRange> preview, boolean isCaughtUp, @Nullable ConversationPosition oldest) {}
 }

@@ -5,7 +5,10 @@ import io.balticrelay.node.MessageId;
 import io.balticrelay.node.identity.DeviceIdentity;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.port.StoreException;
 import io.balticrelay.store.ChannelReader;
+import io.balticrelay.store.DiskStore;
+import io.balticrelay.store.file.Disk;
 import io.balticrelay.store.record.StoredMessage;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -13,11 +16,14 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -27,19 +33,24 @@ import org.slf4j.LoggerFactory;
  * <p>The directory {@code identity/served-offsets} outlasts the store. For each offset that a
  * stream or page has served, a file there has a hash of the message id and the prefix hash. No
  * entry is overwritten: a log with other entries uses the channel's next file. The files are not
- * synced, and a failure only weakens the check. Thread-safe; the methods block on the disk.
+ * synced, and a failure only weakens the check. A cache has a file for each chunk of offsets, and
+ * deletes those below its floor. Thread-safe; the methods block on the disk.
  */
 public final class ServedOffsets {
   /** Further channels open their file for each write. */
   private static final int MAX_OPEN_FILE_COUNT = 16;
 
+  private static final int CHUNK_OFFSET_COUNT = 16_384;
+
   private final Path directory;
+  private final DiskStore store;
 
   private final Map<String, ChannelEntries> channels = new ConcurrentHashMap<>();
   private final Semaphore descriptorPermits = new Semaphore(MAX_OPEN_FILE_COUNT);
   private volatile boolean isClosed;
 
-  public ServedOffsets(Path dataDirectory) {
+  public ServedOffsets(Path dataDirectory, DiskStore store) {
+    this.store = store;
     directory = DeviceIdentity.getDirectory(dataDirectory).resolve("served-offsets");
   }
 
@@ -97,12 +108,45 @@ public final class ServedOffsets {
     return prefixHashes.stream().allMatch(prefixHash -> reader.hasPrefix(offset, prefixHash));
   }
 
+  /** Deletes the files of a cache that have no entry above its floor. */
+  public void deleteEvictedFiles(ChannelId channel) {
+    channels.values().stream()
+        .filter(entries -> entries.channel.equals(channel))
+        .forEach(ChannelEntries::closeFile);
+    deleteFilesBelowFloor(channel);
+  }
+
+  private void deleteFilesBelowFloor(ChannelId channel) {
+    Pattern pattern = Pattern.compile(channel + "(?:-(\\d{1,18}))?\\.\\d+");
+    try {
+      long floorOffset = store.getReader(channel).getFloorOffset();
+      for (String name : Disk.listFileNames(directory)) {
+        Matcher matcher = pattern.matcher(name);
+        Path path = directory.resolve(name);
+        if (matcher.matches()) {
+          long firstOffset = matcher.group(1) == null ? 0 : Long.parseLong(matcher.group(1));
+          if (firstOffset + Files.size(path) / Long.BYTES - 1 <= floorOffset) {
+            Files.delete(path);
+          }
+        }
+      }
+    } catch (IOException | StoreException e) {
+      logFailure(e);
+    }
+  }
+
   private List<Integer> findPrefixHashes(String channelName, long offset, MessageId id) {
     List<Integer> prefixHashes = new ArrayList<>();
-    for (int fileIndex = 0; Files.exists(getFile(channelName, fileIndex)); fileIndex++) {
-      try (RandomAccessFile file =
-          new RandomAccessFile(getFile(channelName, fileIndex).toFile(), "r")) {
-        long entry = readEntries(file, file.length(), offset, Long.BYTES).getLong();
+    ChannelId channel = ChannelId.fromName(channelName);
+    addPrefixHashes(channel.toString(), offset, id, prefixHashes);
+    addPrefixHashes(getChunkStem(channel, offset), offset % CHUNK_OFFSET_COUNT, id, prefixHashes);
+    return prefixHashes;
+  }
+
+  private void addPrefixHashes(String stem, long index, MessageId id, List<Integer> prefixHashes) {
+    for (int fileIndex = 0; Files.exists(getFile(stem, fileIndex)); fileIndex++) {
+      try (RandomAccessFile file = new RandomAccessFile(getFile(stem, fileIndex).toFile(), "r")) {
+        long entry = readEntries(file, file.length(), index, Long.BYTES).getLong();
         if (entry != 0 && (int) (entry >>> Integer.SIZE) == hashId(id.author(), id.postId())) {
           prefixHashes.add((int) entry);
         }
@@ -110,7 +154,6 @@ public final class ServedOffsets {
         logFailure(e);
       }
     }
-    return prefixHashes;
   }
 
   /** Returns zeros for the offsets without a complete entry. */
@@ -129,11 +172,15 @@ public final class ServedOffsets {
     return Long.hashCode(author.value() + postId);
   }
 
-  private Path getFile(String channelName, int fileIndex) {
-    return directory.resolve(ChannelId.fromName(channelName) + "." + fileIndex);
+  private static String getChunkStem(ChannelId channel, long offset) {
+    return channel + "-" + (offset - offset % CHUNK_OFFSET_COUNT);
   }
 
-  private void logFailure(IOException failure) {
+  private Path getFile(String stem, int fileIndex) {
+    return directory.resolve(stem + "." + fileIndex);
+  }
+
+  private void logFailure(Exception failure) {
     LoggerFactory.getLogger(BalticNode.class).debug("cannot use {}", directory, failure);
   }
 
@@ -142,18 +189,19 @@ public final class ServedOffsets {
     /** The highest offset that this process has served in any stream or page. */
     final AtomicLong highestOffset = new AtomicLong();
 
-    private final String channelName;
-    private final Path firstPath;
+    private final ChannelId channel;
+    private final String channelStem;
 
     // Guarded by this.
     private @Nullable RandomAccessFile file;
-    private @Nullable Path path;
+    private String openStem = "";
+    private int openFileIndex;
     private long fileBytes;
     private boolean hasPermit;
 
     ChannelEntries(String channelName) {
-      this.channelName = channelName;
-      firstPath = getFile(channelName, 0);
+      channel = ChannelId.fromName(channelName);
+      channelStem = channel.toString();
     }
 
     synchronized void writeEntries(long firstOffset, ByteBuffer entries) {
@@ -161,12 +209,10 @@ public final class ServedOffsets {
         return;
       }
       try {
-        int fileIndex = 0;
-        while (!tryWriteEntries(
-            openFile(fileIndex == 0 ? firstPath : getFile(channelName, fileIndex)),
-            firstOffset,
-            entries)) {
-          fileIndex++;
+        if (store.isCache(channel)) {
+          writeChunks(firstOffset, entries);
+        } else {
+          writeFirstMatchingFile(channelStem, firstOffset, entries);
         }
         hasPermit = hasPermit || descriptorPermits.tryAcquire();
         if (!hasPermit) {
@@ -175,6 +221,31 @@ public final class ServedOffsets {
       } catch (IOException e) {
         logFailure(e);
         closeFile();
+      }
+    }
+
+    private void writeChunks(long firstOffset, ByteBuffer entries) throws IOException {
+      for (int start = 0, length; start < entries.capacity(); start += length) {
+        long offset = firstOffset + start / Long.BYTES;
+        int chunkIndex = (int) (offset % CHUNK_OFFSET_COUNT);
+        length =
+            Math.min(entries.capacity() - start, (CHUNK_OFFSET_COUNT - chunkIndex) * Long.BYTES);
+        int from = entries.arrayOffset() + start;
+        byte[] chunk = Arrays.copyOfRange(entries.array(), from, from + length);
+        String stem = getChunkStem(channel, offset);
+        if (!stem.equals(openStem)) {
+          closeFile();
+          deleteFilesBelowFloor(channel);
+        }
+        writeFirstMatchingFile(stem, chunkIndex, ByteBuffer.wrap(chunk));
+      }
+    }
+
+    private void writeFirstMatchingFile(String stem, long firstIndex, ByteBuffer entries)
+        throws IOException {
+      int fileIndex = 0;
+      while (!tryWriteEntries(openFile(stem, fileIndex), firstIndex, entries)) {
+        fileIndex++;
       }
     }
 
@@ -202,14 +273,15 @@ public final class ServedOffsets {
       return true;
     }
 
-    private RandomAccessFile openFile(Path filePath) throws IOException {
-      if (file == null || !filePath.equals(path)) {
+    private RandomAccessFile openFile(String stem, int fileIndex) throws IOException {
+      if (file == null || !stem.equals(openStem) || fileIndex != openFileIndex) {
         closeFile();
         if (!Files.isDirectory(directory)) {
           Files.createDirectory(directory);
         }
-        file = new RandomAccessFile(filePath.toFile(), "rw");
-        path = filePath;
+        file = new RandomAccessFile(getFile(stem, fileIndex).toFile(), "rw");
+        openStem = stem;
+        openFileIndex = fileIndex;
         fileBytes = file.length();
       }
       return file;

@@ -248,6 +248,34 @@ class DeviceStreamTest {
   }
 
   @Test
+  void compactsOrderOfEvictedMessagesAndKeepsGapsAndCursors() throws Exception {
+    int messageCount = DeviceStreamIndex.SEGMENT_RECORD_COUNT + 132;
+    for (int first = 5; first < messageCount; first += 64) {
+      author.signMessages(
+          first == 6405 ? "chat" : "jobs", LongStream.range(first, first + 64L).toArray());
+    }
+    author.storeMessages("chat", "jobs");
+    List<Message> messages = readAndClose();
+    author.markCache("jobs");
+    author.pruneMessages("jobs");
+    author.signMessages("chat", 100_000);
+    author.storeMessages("chat");
+    List<Message> keptMessages = readAndClose();
+    Path directory = dataDirectory.resolve("store/device-stream");
+    assertThat(directory.resolve("0000000000000000.order")).doesNotExist();
+    assertThat(Files.size(directory.resolve("0000000000000000.sparse"))).isLessThan(4000);
+
+    BalticNode node = startNode();
+
+    assertThat(readAll(node, Cursor.START)).hasSize(67).isEqualTo(keptMessages);
+    Cursor resumeCursor = getResumeCursor(node.subscribeAll(messages.get(99).cursor()));
+    assertThat(decodePayloads(readMessages(node.subscribeAll(resumeCursor), 1))).startsWith("6405");
+    assertRefused(node.subscribeAll(messages.get(6467).cursor()).readNext(), Reason.PRUNED);
+    Cursor otherStore = new Cursor(6405, messages.get(8).cursor().prefixHash());
+    assertRefused(node.subscribeAll(otherStore).readNext(), Reason.OFFSET_MISMATCH);
+  }
+
+  @Test
   void tellsReaderOfPrunedMessagesOnceAndSkipsNoneOfAnotherChannel() throws Exception {
     for (int timestamp = 5; timestamp <= 8; timestamp++) {
       author.signMessages(timestamp % 2 == 1 ? "jobs" : "chat", timestamp);

@@ -184,19 +184,24 @@ abstract class ReadableLog implements ChannelLog {
   }
 
   @Override
-  public void findNewestMessages(int maxCount, Consumer<List<FeedPosition>> callback) {
+  public void findNewestMessages(
+      @Nullable ConversationPosition before,
+      int maxCount,
+      Consumer<@Nullable List<FeedPosition>> callback) {
     // Conversation order agrees with the order of each chain, so a merge from the heads suffices.
     TreeMap<ConversationPosition, StoredMessage> candidates = new TreeMap<>();
     for (StoredMessage head : heads.getAllHeads()) {
       candidates.put(head.getConversationPosition(), head);
-      if (candidates.size() > maxCount) {
+      if (before == null && candidates.size() > maxCount) {
         candidates.pollFirstEntry();
       }
     }
     List<FeedPosition> positions = new ArrayList<>();
     while (positions.size() < maxCount && !candidates.isEmpty()) {
       StoredMessage message = candidates.pollLastEntry().getValue();
-      positions.add(message.position);
+      if (before == null || message.getConversationPosition().compareTo(before) < 0) {
+        positions.add(message.position);
+      }
       StoredMessage parent = message.getParent();
       if (parent != null && isHeld(parent)) {
         candidates.put(parent.getConversationPosition(), parent);

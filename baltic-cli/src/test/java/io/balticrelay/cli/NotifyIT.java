@@ -1,0 +1,86 @@
+package io.balticrelay.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** {@code baltic notify} reports each new message at least once. */
+class NotifyIT {
+  @TempDir Path directory;
+
+  @Test
+  void reportsEachNewIdAcrossRefusalsRestartsAndTheLossOfTheStore() throws Exception {
+    try (ProcessFleet fleet = new ProcessFleet(directory);
+        WebhookServer webhook = new WebhookServer()) {
+      ProcessFleet.Node contact = fleet.startCrew();
+      // Posts must be saved while the laptop is down.
+      fleet.startFollower("holder", contact);
+      ProcessFleet.Node laptop = fleet.startFollower("laptop", contact);
+      String oldId = postText(contact, "old");
+      laptop.client().awaitMessages(ProcessFleet.CHANNEL, 1);
+      List<String> command =
+          List.of(
+              "notify", "--data", "laptop", ProcessFleet.CHANNEL, "--webhook", webhook.getUrl());
+      fleet.runSuccessfully(
+          Stream.concat(command.stream(), Stream.of("--once")).toArray(String[]::new));
+      assertThat(webhook.bodies).isEmpty();
+
+      webhook.isRefusing = true;
+      Process refused = startCommand(fleet, command);
+      String firstId = postText(contact, "secret");
+      TestClient.waitUntil("a repeated request", () -> webhook.refusalCount.get() >= 2);
+      refused.destroyForcibly().waitFor();
+      webhook.isRefusing = false;
+      startCommand(fleet, command);
+      String secondId = postText(contact, "secret");
+      TestClient.waitUntil("both ids", () -> webhook.listIds().size() == 2);
+      assertThat(webhook.listIds()).containsExactly(firstId, secondId);
+      assertThat(webhook.bodies)
+          .allMatch(body -> body.size() == 2 && !body.path("gap").asBoolean());
+
+      laptop.killProcess();
+      Files.move(directory.resolve("laptop").resolve("store"), directory.resolve("lost-store"));
+      String thirdId = postText(contact, "secret");
+      fleet.startFollower("laptop", contact);
+      TestClient.waitUntil("the id of the outage", () -> webhook.listIds().contains(thirdId));
+      assertThat(webhook.listIds()).isSubsetOf(oldId, firstId, secondId, thirdId);
+    }
+  }
+
+  @Test
+  void refusesInvalidUrlAndUnfollowedChannel() throws Exception {
+    try (ProcessFleet fleet = new ProcessFleet(directory);
+        WebhookServer webhook = new WebhookServer()) {
+      fleet.startNode("laptop", "--offline");
+
+      assertThat(
+              fleet
+                  .runCommand("notify", "--data", "laptop", "crew", "--webhook", "crew")
+                  .exitCode())
+          .isEqualTo(2);
+      assertThat(
+              fleet
+                  .runCommand("notify", "--data", "laptop", "crew", "--webhook", webhook.getUrl())
+                  .exitCode())
+          .isEqualTo(1);
+    }
+  }
+
+  private static String postText(ProcessFleet.Node node, String text) {
+    return node.client().saveMessage(ProcessFleet.CHANNEL, text.getBytes(StandardCharsets.UTF_8));
+  }
+
+  private Process startCommand(ProcessFleet fleet, List<String> arguments) throws IOException {
+    List<String> command = new ArrayList<>(List.of(System.getProperty("baltic.launcher")));
+    command.addAll(arguments);
+    return fleet.startProcess(new ProcessBuilder(command).directory(directory.toFile()));
+  }
+}

@@ -1,0 +1,300 @@
+package io.balticrelay.protocol.messaging;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.balticrelay.protocol.budget.PeerPage;
+import io.balticrelay.protocol.channel.FetchPriority;
+import io.balticrelay.protocol.identity.DeviceClass;
+import io.balticrelay.protocol.message.ConversationPosition;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Followers with {@code max_bytes}, and on-demand ones. Each post has 100 bytes. */
+class BudgetTest extends RetentionFleet {
+  private static final long MAX_BYTES = 1_000;
+
+  private FakeDevice addCache() {
+    FakeDevice phone = fleet.addFollower(DeviceClass.PHONE);
+    phone.service.setMaxBytes(CHANNEL, MAX_BYTES);
+    return phone;
+  }
+
+  private FakeDevice addOnDemandPhone() {
+    FakeDevice phone = fleet.addFollower(DeviceClass.PHONE);
+    phone.service.setPriority(CHANNEL, FetchPriority.ON_DEMAND);
+    return phone;
+  }
+
+  private void linkPhone(FakeDevice phone, List<FakeDevice> peers) {
+    fleet.linkToAll(phone, peers);
+    fleet.advanceTime(20_000);
+  }
+
+  @Test
+  void cacheKeepsNewestMessagesAndIsCurrent() {
+    FakeDevice phone = addCache();
+    linkPhone(phone, laptops);
+
+    List<Long> postIds = postMessages(30);
+
+    assertThat(phone.getLog().getPostIds()).isEqualTo(postIds.subList(20, 30));
+    assertThat(phone.getStatus().isCaughtUp()).isTrue();
+    assertThat(author.getLog().getPostIds()).isEqualTo(postIds);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void limitedDeviceIsNoHolder(boolean isOnDemand) {
+    laptops.get(3).disconnect();
+    FakeDevice phone = isOnDemand ? addOnDemandPhone() : addCache();
+    linkPhone(phone, laptops.subList(0, 3));
+
+    long postId = author.postMessage();
+    fleet.advanceTime(60_000);
+
+    assertThat(author.getHolders(postId)).isEmpty();
+  }
+
+  @Test
+  void cacheIsNoHolderAfterRestartWithoutLimitOrAsReplica() {
+    FakeDevice phone = addCache();
+    linkPhone(phone, laptops);
+    postMessages(30);
+    laptops.get(3).disconnect();
+    phone.restartProcess();
+    linkPhone(phone, laptops.subList(0, 3));
+
+    long postId = author.postMessage();
+    fleet.advanceTime(60_000);
+    phone.service.followChannel(CHANNEL);
+    fleet.advanceTime(60_000);
+
+    assertThat(phone.getLog().getPostIds()).contains(postId);
+    assertThat(author.getHolders(postId)).isEmpty();
+  }
+
+  @Test
+  void formerHolderEvictsOnlyAfterThreeOthersHaveAcknowledged() {
+    List<Long> postIds = postMessages(30);
+    FakeDevice holder = laptops.get(3);
+    laptops.get(2).disconnect();
+
+    holder.service.setMaxBytes(CHANNEL, MAX_BYTES);
+    fleet.advanceTime(60_000);
+    assertThat(holder.getLog().getPostIds()).isEqualTo(postIds);
+    FakeDevice replica = fleet.addDevice(DeviceClass.LAPTOP);
+    linkPhone(replica, List.of(holder));
+
+    assertThat(replica.getLog().getPostIds()).isEqualTo(postIds);
+    assertThat(holder.getLog().getPostIds()).isEqualTo(postIds.subList(20, 30));
+  }
+
+  @Test
+  void holdersThatAreLimitedTogetherEvictNothing() {
+    List<Long> postIds = postMessages(30);
+
+    laptops.subList(2, 4).forEach(laptop -> laptop.service.setMaxBytes(CHANNEL, MAX_BYTES));
+    fleet.advanceTime(60_000);
+
+    assertThat(laptops).allMatch(laptop -> laptop.getLog().getPostIds().equals(postIds));
+  }
+
+  @Test
+  void cacheKeepsUnsavedOwnPosts() {
+    FakeDevice phone = addCache();
+    phone.getLog().isUnsaved = postId -> phone.store.isPending(CHANNEL, postId);
+    linkPhone(phone, laptops.subList(0, 2));
+    laptops.subList(2, 4).forEach(FakeDevice::disconnect);
+
+    List<Long> postIds = new ArrayList<>();
+    for (int index = 0; index < 30; index++) {
+      postIds.add(phone.postMessage());
+      fleet.advanceTime(500);
+    }
+    assertThat(phone.getLog().getPostIds()).isEqualTo(postIds);
+    linkPhone(phone, laptops);
+
+    assertThat(phone.getLog().getPostIds()).isEqualTo(postIds.subList(20, 30));
+    assertThat(phone.getUnsavedPosts()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void cacheRaisesNoFloorOfAnotherDevice(boolean hasPolicy) {
+    if (hasPolicy) {
+      setRetention(1, 30);
+    }
+    List<FakeDevice> caches = List.of(addCache(), addCache(), addCache());
+    caches.forEach(cache -> linkPhone(cache, laptops));
+    List<Long> postIds = postMessages(30);
+    FakeDevice follower = fleet.addFollower(DeviceClass.PHONE);
+
+    linkPhone(follower, caches);
+    fleet.advanceTime(60_000);
+    assertThat(follower.getLog().getFloors(author.id)).isEmpty();
+    assertThat(follower.getStatus().isCaughtUp()).isFalse();
+    linkPhone(follower, List.of(author));
+
+    assertThat(follower.getLog().getPostIds()).isEqualTo(postIds);
+    assertThat(follower.getStatus().isCaughtUp()).isTrue();
+  }
+
+  @Test
+  void archivedCacheMatchesNoCompleteArchive() {
+    setRetention(1, 30);
+    FakeDevice phone = addCache();
+    linkPhone(phone, laptops);
+    postMessages(30);
+
+    phone.service.unfollowChannel(CHANNEL);
+    laptops.forEach(laptop -> laptop.service.unfollowChannel(CHANNEL));
+    fleet.advanceTime(5_000);
+
+    assertThat(phone.archiveVersions.get(0).hash())
+        .isNotEqualTo(author.archiveVersions.get(0).hash());
+    assertThat(phone.archiveVersions.get(0).messageCount()).isZero();
+  }
+
+  @Test
+  void deletesUnfollowedChannelAfterHandover() {
+    postMessages(3);
+    FakeDevice holder = laptops.get(3);
+    holder.service.unfollowChannel(CHANNEL);
+    laptops.get(2).disconnect();
+    fleet.advanceTime(5_000);
+
+    assertThat(holder.service.deleteMessages(CHANNEL)).isFalse();
+    fleet.advanceTime(60_000);
+    assertThat(holder.getLog().getMessageCount()).isEqualTo(3);
+    linkPhone(holder, laptops);
+
+    assertThat(holder.getLog().getMessageCount()).isZero();
+    assertThat(holder.service.deleteMessages(CHANNEL)).isTrue();
+  }
+
+  @Test
+  void onDemandPhonePostsAndFetchesNothingUntilItsPriorityChanges() {
+    List<Long> postIds = postMessages(3);
+    FakeDevice phone = addOnDemandPhone();
+    linkPhone(phone, laptops);
+    postIds.addAll(postMessages(3));
+
+    long ownId = phone.postMessage();
+    fleet.advanceTime(2_000);
+    assertThat(phone.getHolders(ownId)).hasSize(3);
+    assertThat(phone.getLog().getPostIds()).containsExactly(ownId);
+    assertThat(phone.getCounter("gossip_received")).isZero();
+    assertThat(phone.getStatus().isCaughtUp()).isFalse();
+    phone.service.setPriority(CHANNEL, FetchPriority.NORMAL);
+    fleet.advanceTime(5_000);
+    postIds.addAll(postMessages(1));
+
+    assertThat(phone.getLog().getPostIds()).containsAll(postIds);
+    assertThat(phone.getStatus().isCaughtUp()).isTrue();
+  }
+
+  @Test
+  void onDemandPhoneRecoversItsOwnFeed() {
+    FakeDevice phone = addOnDemandPhone();
+    linkPhone(phone, laptops);
+    long firstId = phone.postMessage();
+    postMessages(1);
+    phone.restartWithEmptyDisk();
+    phone.service.followChannel(CHANNEL);
+    phone.service.setPriority(CHANNEL, FetchPriority.ON_DEMAND);
+
+    long secondId = phone.postMessage();
+    linkPhone(phone, laptops);
+
+    assertThat(phone.getLog().getPostIds()).containsExactly(firstId, secondId);
+    assertThat(author.getLog().getHeads(phone.id)).hasSize(1);
+  }
+
+  @Test
+  void pagesCoverTheHistoryOnce() {
+    List<Long> postIds = postMessages(7);
+    FakeDevice phone = addOnDemandPhone();
+    linkPhone(phone, laptops);
+
+    List<Long> pagedIds = new ArrayList<>();
+    ConversationPosition before = null;
+    do {
+      PeerPage page = fetchPage(phone, before, 100);
+      assertThat(page.isComplete()).isTrue();
+      page.ranges()
+          .forEach(range -> range.range().posts().forEach(post -> pagedIds.add(post.id())));
+      before = page.oldest();
+    } while (before != null);
+
+    assertThat(pagedIds).containsExactlyInAnyOrderElementsOf(postIds);
+    assertThat(phone.getLog().getMessageCount()).isZero();
+  }
+
+  @Test
+  void pageComesFromNextHolderAfterFailedRead() {
+    postMessages(3);
+    FakeDevice phone = addOnDemandPhone();
+    linkPhone(phone, laptops);
+    laptops.subList(0, 3).forEach(laptop -> laptop.getLog().isReadFailing = true);
+
+    assertThat(fetchPage(phone, null, 500).ranges().get(0).hashes()).hasSize(3);
+  }
+
+  @Test
+  void pageOfCacheIsIncompleteAndOfflineFetchFails() {
+    FakeDevice cache = addCache();
+    linkPhone(cache, laptops);
+    postMessages(30);
+    FakeDevice phone = addOnDemandPhone();
+    assertThat(fetchPage(phone, null, 0)).isNull();
+    linkPhone(phone, List.of(cache));
+
+    PeerPage page = fetchPage(phone, null, 2_000);
+
+    assertThat(page.ranges().get(0).hashes()).hasSize(3);
+    assertThat(page.isComplete()).isFalse();
+  }
+
+  private PeerPage fetchPage(FakeDevice phone, ConversationPosition before, int timeoutMillis) {
+    List<PeerPage> pages = new ArrayList<>();
+    phone.service.fetchPage(CHANNEL, before, 3, pages::add);
+    fleet.advanceTime(timeoutMillis);
+    assertThat(pages).hasSize(1);
+    return pages.get(0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void recruitsMeteredLaptopOnlyWithoutAnUnmeteredMember(boolean hasUnmeteredPhone) {
+    laptops.get(3).disconnect();
+    FakeDevice metered = fleet.addDevice(DeviceClass.LAPTOP);
+    metered.service.setMetered(true);
+    fleet.linkDevices(metered, author);
+    if (hasUnmeteredPhone) {
+      fleet.linkDevices(fleet.addDevice(DeviceClass.PHONE), author);
+    }
+
+    long postId = author.postMessage();
+    fleet.advanceTime(5_000);
+
+    assertThat(author.getHolders(postId)).hasSize(3);
+    assertThat(metered.getLog().getMessageCount()).isEqualTo(hasUnmeteredPhone ? 0 : 1);
+  }
+
+  @Test
+  void cacheSkipsBacklogThatItCannotKeep() {
+    FakeDevice phone = addCache();
+    phone.service.setMaxBytes(CHANNEL, 20);
+    List<Long> postIds = postMessages(30);
+
+    linkPhone(phone, laptops);
+
+    // The positions of a fake log count ranges, so the peers offer the last ten.
+    assertThat(phone.getCounter("stored_messages")).isEqualTo(10);
+    assertThat(phone.getStatus().isCaughtUp()).isTrue();
+    assertThat(author.getLog().getPostIds()).isEqualTo(postIds);
+  }
+}
