@@ -1,6 +1,6 @@
 # A carrier can match an alias to its private channel
 
-The bug is open. A reader of the code, a model, found it. No name, key or plaintext is disclosed.
+[Fixed](../../decisions/encrypted-private-dependencies.md) after the attempt below. A reader of the code, a model, found it. No name, key or plaintext is disclosed.
 
 - **Cause:** a dependency on a private post has that post's sequence number and tag. The tag is a hash of the post id and the timestamp, which a carrier sees.
   The documentation claimed that such a dependency shows only a post in some private channel.

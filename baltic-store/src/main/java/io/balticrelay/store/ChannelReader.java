@@ -2,9 +2,7 @@ package io.balticrelay.store;
 
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.ConversationPosition;
-import io.balticrelay.protocol.message.Dependency;
 import io.balticrelay.protocol.message.FeedFloor;
-import io.balticrelay.protocol.message.HeaderExtension;
 import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.port.StoreException;
@@ -33,7 +31,6 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -411,15 +408,15 @@ public final class ChannelReader {
   }
 
   /**
-   * Returns, by offset, the dependencies of the repeats that directly precede each of {@code
-   * messages} on its branch. A repeat has no offset, so its successor must wait in its stead.
+   * Returns, by offset, the headers of the repeats that directly precede each of {@code messages}
+   * on its branch. A repeat has no offset, so its successor must wait in its stead.
    *
    * @param messages a result of {@link #read}
    */
-  public Map<Long, Set<Dependency>> findRepeatDependencies(List<StoredMessage> messages) {
+  public Map<Long, List<MessageHeader>> findRepeatHeaders(List<StoredMessage> messages) {
     return readLog(
         (log, end, records) -> {
-          Map<Long, Set<Dependency>> dependencies = new HashMap<>();
+          Map<Long, List<MessageHeader>> headers = new HashMap<>();
           Map<MemberId, Boolean> isForkedByAuthor = new HashMap<>();
           Map<MemberId, Long> lastSequences = new HashMap<>();
           for (StoredMessage message : messages) {
@@ -433,17 +430,16 @@ public final class ChannelReader {
                     || lastSequence == null
                     || lastSequence + 1 != message.sequence();
             if (mayFollowRepeat && message.offset() > records.getView().getFloor().lastOffset()) {
-              dependencies.put(
-                  message.offset(), readRepeatDependencies(log, records, message.offset()));
+              headers.put(message.offset(), readRepeatHeaders(log, records, message.offset()));
             }
           }
-          return dependencies;
+          return headers;
         });
   }
 
-  private static Set<Dependency> readRepeatDependencies(
+  private static List<MessageHeader> readRepeatHeaders(
       OpenLog log, RecordReader records, long offset) throws IOException {
-    Set<Dependency> dependencies = new LinkedHashSet<>();
+    List<MessageHeader> headers = new ArrayList<>();
     Extent extent = records.getView().getExtentAt(offset);
     while (!extent.isDelivered() || extent.getSequence(offset) == extent.getFirstSequence()) {
       long lastSequence = extent.getFirstSequence() - 1;
@@ -455,11 +451,11 @@ public final class ChannelReader {
         RecordReader.Message repeat = records.readMessage(extent, sequence);
         MessageHeader header = repeat == null ? null : repeat.getPost().header();
         if (header != null) {
-          dependencies.addAll(HeaderExtension.getDependencies(header));
+          headers.add(header);
         }
       }
     }
-    return dependencies;
+    return headers;
   }
 
   /**

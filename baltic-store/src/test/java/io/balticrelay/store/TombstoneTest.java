@@ -17,7 +17,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Set;
+import java.util.Objects;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -70,8 +70,8 @@ class TombstoneTest {
     ChannelReader reader = store.getReader();
 
     for (int afterOffset : List.of(0, 3)) {
-      assertThat(reader.findRepeatDependencies(reader.read(afterOffset, 9, 999)))
-          .containsEntry(4L, Set.of(dependency));
+      assertThat(reader.findRepeatHeaders(reader.read(afterOffset, 9, 999)))
+          .containsEntry(4L, List.of(Objects.requireNonNull(repeat.post().header())));
     }
   }
 

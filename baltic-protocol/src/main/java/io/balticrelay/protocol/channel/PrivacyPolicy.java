@@ -16,8 +16,26 @@ public interface PrivacyPolicy {
   /** Lets a post that is made at the first link be saved within the default timeout of 10 s. */
   int REQUIRED_ONLINE_MILLIS = 8_000;
 
-  /** Returns the id by which this device's messages in other channels name {@code channel}. */
+  /**
+   * Returns the id by which this device's drafts in other channels name {@code channel}. A signed
+   * header has an alias only if an earlier release wrote it; see {@link DependencyCipher}.
+   */
   ChannelId getAlias(ChannelId channel);
+
+  /** Returns the id for which {@link #resolveAlias} returns {@code channel}. */
+  default ChannelId getAlias(ChannelId channel, MemberId author) {
+    return getAlias(channel);
+  }
+
+  /** Returns the private channels whose names this device knows. */
+  default Set<ChannelId> getPrivateChannels() {
+    return Set.of();
+  }
+
+  /** Returns 32 pseudorandom bytes under the name of one of {@link #getPrivateChannels}. */
+  default byte[] computeKeystream(ChannelId channel, byte[] input) {
+    throw new IllegalArgumentException("channel " + channel + " is not private");
+  }
 
   /** Returns the channel that {@code author} names by {@code alias}, or else {@code alias}. */
   default ChannelId resolveAlias(MemberId author, ChannelId alias) {

@@ -81,6 +81,16 @@ public final class HeaderExtension {
     return channels;
   }
 
+  /** Returns the nonce of the encrypted entries of {@code header}, or 0 if it has none. */
+  public static long getNonce(MessageHeader header) {
+    return header.extension().isEmpty() ? 0 : parseFields(header).getNonce();
+  }
+
+  public static MessageHeader setNonce(MessageHeader header, long nonce) {
+    return replaceExtension(
+        header, parseFields(header).toBuilder().setNonce(nonce).build().toByteString());
+  }
+
   private static MessageHeader replaceExtension(MessageHeader header, ByteString extension) {
     return new MessageHeader(
         header.timestampMillis(),

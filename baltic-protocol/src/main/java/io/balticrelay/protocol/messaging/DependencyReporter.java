@@ -1,7 +1,9 @@
 package io.balticrelay.protocol.messaging;
 
 import io.balticrelay.protocol.channel.Channel;
+import io.balticrelay.protocol.channel.DependencyCipher;
 import io.balticrelay.protocol.channel.NodeContext;
+import io.balticrelay.protocol.channel.PrivacyPolicy;
 import io.balticrelay.protocol.channel.Statement;
 import io.balticrelay.protocol.channel.StatementSet;
 import io.balticrelay.protocol.context.StoredValue;
@@ -36,6 +38,9 @@ final class DependencyReporter {
 
   /** A log that names more is read in every scan. */
   private static final int MAX_CACHED_ALIAS_COUNT = 256;
+
+  /** Stands for the channels of encrypted entries, whose names this device may learn later. */
+  private static final ChannelId ANY_PRIVATE_CHANNEL = new ChannelId(0);
 
   /** The ticks after which a reported dependency of a backlog has become evidence. */
   private static final int EVIDENCE_TICK_COUNT = 3;
@@ -106,7 +111,7 @@ final class DependencyReporter {
       return false;
     }
     Report report = new Report(source, author, isBacklog, isTarget);
-    report.addLengths(SavedLengths.decodeStatement(statement));
+    report.addLengths(SavedLengths.decodeStatement(statement, context.getPrivacyPolicy()));
     return report.hasReported();
   }
 
@@ -182,7 +187,11 @@ final class DependencyReporter {
         ? !scanningChannels.stream().allMatch(source::equals)
         : aliases.stream()
             .map(alias -> context.getPrivacyPolicy().resolveAlias(alias.author, alias.id))
-            .anyMatch(scanningChannels::contains);
+            .anyMatch(
+                id ->
+                    id.equals(ANY_PRIVATE_CHANNEL)
+                        ? scanningChannels.stream().anyMatch(context.getPrivacyPolicy()::isPrivate)
+                        : scanningChannels.contains(id));
   }
 
   private void scanSource(ChannelId source) {
@@ -193,7 +202,13 @@ final class DependencyReporter {
     for (Statement statement : statements.getItems(0, -1)) {
       hasScanReported |= reportStatement(source, statement, true, scanningChannels::contains);
       addAliases(
-          aliases, statement.getSignerId(), SavedLengths.decodeStatement(statement).keySet());
+          aliases,
+          statement.getSignerId(),
+          SavedLengths.hasEncryptedLength(statement) ? List.of(ANY_PRIVATE_CHANNEL) : List.of());
+      addAliases(
+          aliases,
+          statement.getSignerId(),
+          SavedLengths.decodeStatement(statement, PrivacyPolicy.NONE).keySet());
     }
     aliasesBySource.put(source, aliases); // An append during the scan removes the entry.
     Consumer<Boolean> onFinished =
@@ -216,13 +231,18 @@ final class DependencyReporter {
     report.addRange(range, true);
     hasScanReported |= report.hasReported();
     range.posts().forEach(post -> addAliases(aliases, range.author(), listAliases(post.header())));
-    MessageHeader header = range.posts().get(0).header();
+    MessageHeader header = report.decryptHeader(range.posts().get(0).header());
     return header != null
         && (!HeaderExtension.isFrontierComplete(header) || report.hasUnmarkedDependency(header));
   }
 
-  private static List<ChannelId> listAliases(@Nullable MessageHeader header) {
+  private static List<ChannelId> listAliases(@Nullable MessageHeader encrypted) {
+    MessageHeader header =
+        DependencyCipher.decryptHeader(PrivacyPolicy.NONE, new MemberId(0), encrypted);
     List<ChannelId> ids = new ArrayList<>(HeaderExtension.getSavedLengths(header).keySet());
+    if (encrypted != null && HeaderExtension.getNonce(encrypted) != 0) {
+      ids.add(ANY_PRIVATE_CHANNEL);
+    }
     if (header != null) {
       header.dependencies().forEach(named -> ids.add(named.channel()));
     }
@@ -273,7 +293,11 @@ final class DependencyReporter {
     /** With {@code needsInherited}, the headers of the range's predecessors were not reported. */
     void addRange(MessageRange range, boolean needsInherited) {
       for (int index = range.posts().size() - 1; index >= 0; index--) {
-        MessageHeader header = range.posts().get(index).header();
+        MessageHeader signed = range.posts().get(index).header();
+        MessageHeader header =
+            needsInherited || DependencyCipher.hasEncryptedChange(signed)
+                ? decryptHeader(signed)
+                : signed;
         List<Dependency> saved = new ArrayList<>();
         boolean hasSideBranch = HeaderExtension.hasSideBranch(header);
         if (header != null
@@ -292,6 +316,10 @@ final class DependencyReporter {
         }
         saved.forEach(named -> checkedAliases.add(named.channel()));
       }
+    }
+
+    @Nullable MessageHeader decryptHeader(@Nullable MessageHeader header) {
+      return DependencyCipher.decryptHeader(context.getPrivacyPolicy(), author, header);
     }
 
     /** Returns whether only an earlier header can show that a missing dependency was saved. */

@@ -1,6 +1,7 @@
 package io.balticrelay.protocol.replication;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.balticrelay.protocol.channel.DependencyCipher;
 import io.balticrelay.protocol.channel.NodeContext;
 import io.balticrelay.protocol.channel.SharedStatements;
 import io.balticrelay.protocol.channel.Statement;
@@ -97,7 +98,8 @@ final class LengthPublisher {
     } else if (statement.kind().equals(SavedLengths.KIND)) {
       statementVersion = Math.max(statementVersion, statement.version());
     }
-    Map<ChannelId, Long> raised = new TreeMap<>(SavedLengths.decodeStatement(statement));
+    Map<ChannelId, Long> raised =
+        new TreeMap<>(SavedLengths.decodeStatement(statement, context.getPrivacyPolicy()));
     raised.entrySet().removeIf(entry -> !raiseMaxLength(entry.getKey(), entry.getValue()));
     return raised;
   }
@@ -209,14 +211,17 @@ final class LengthPublisher {
     Set<ChannelId> channels = new TreeSet<>(outdatedChannels);
     channels.forEach(this::markPublished);
     channels.retainAll(writers.keySet());
+    DependencyCipher cipher =
+        SavedLengths.createCipher(
+            context.getPrivacyPolicy(), context.getSelf(), statementKey, ++statementVersion);
     sharedStatements.addStatement(
         Statement.signShared(
             context.getAuthenticator(),
             channels,
             SavedLengths.KIND,
             statementKey,
-            ++statementVersion,
-            HeaderExtension.encodeLengths(lengths).toByteString()),
+            statementVersion,
+            HeaderExtension.encodeLengths(cipher.encryptLengths(lengths)).toByteString()),
         null);
   }
 

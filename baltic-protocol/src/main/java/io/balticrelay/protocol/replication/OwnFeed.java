@@ -121,7 +121,8 @@ final class OwnFeed {
     if (extended == null) {
       headers.add(lastAppended != null && channel.isFloor(lastAppended) ? lastHeader : null);
     }
-    return new FrontierChain(channel.getId(), headers);
+    return new FrontierChain(
+        channel.getId(), channel.getContext().getPrivacyPolicy(), self, headers);
   }
 
   void onLogDamaged() {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.balticrelay.protocol.channel.ChannelFrame;
+import io.balticrelay.protocol.channel.PrivacyPolicy;
 import io.balticrelay.protocol.channel.SharedStatementFrame;
 import io.balticrelay.protocol.channel.Statement;
 import io.balticrelay.protocol.identity.ChannelId;
@@ -169,7 +170,8 @@ class DraftFrontierTest {
     restartAuthor();
     connectAuthor();
 
-    assertThat(SavedLengths.decodeStatement(getLengthStatement(CHAT))).isEqualTo(Map.of(room, 1L));
+    assertThat(SavedLengths.decodeStatement(getLengthStatement(CHAT), PrivacyPolicy.NONE))
+        .isEqualTo(Map.of(room, 1L));
     assertThat(author.store.states).doesNotContainKey("naming-channels");
   }
 
@@ -230,7 +232,7 @@ class DraftFrontierTest {
     long statementCount = 0;
     for (int index = 1; index < rooms.size(); index++) {
       Statement statement = getLengthStatement(rooms.get(index));
-      assertThat(SavedLengths.decodeStatement(statement).keySet())
+      assertThat(SavedLengths.decodeStatement(statement, PrivacyPolicy.NONE).keySet())
           .containsAll(rooms.subList(0, index));
       statementCount = Math.max(statementCount, statement.version());
     }

@@ -2,7 +2,9 @@ package io.balticrelay.protocol.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.balticrelay.protocol.channel.PrivacyPolicy;
 import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.Dependency;
 import io.balticrelay.protocol.message.HeaderExtension;
 import io.balticrelay.protocol.message.MessageHeader;
@@ -33,7 +35,7 @@ class FrontierChainTest {
 
   private static MessageHeader appendAfter(MessageHeader predecessor, boolean isSavedNow) {
     Post draft = new Post(1, createHeader(List.of(), List.of()), ByteBuffer.allocate(0));
-    return new FrontierChain(CHAT, List.of(predecessor))
+    return new FrontierChain(CHAT, PrivacyPolicy.NONE, new MemberId(1), List.of(predecessor))
         .appendDraft(draft, dependency -> isSavedNow, dependency -> false)
         .header();
   }

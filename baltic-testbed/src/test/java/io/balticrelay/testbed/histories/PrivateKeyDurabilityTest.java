@@ -16,7 +16,6 @@ import io.balticrelay.protocol.message.Dependency;
 import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.sync.LastWriterWinsMap;
 import io.balticrelay.testbed.workload.Event;
-import io.balticrelay.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -619,7 +618,6 @@ class PrivateKeyDurabilityTest extends PrivateChannelFixture {
   }
 
   @Test
-  @ExpectedFailure("a dependency has the tag of the private post, which each carrier can compute")
   void carrierCannotMatchAnAliasToItsChannel() {
     followChannel(newcomer);
     for (Device device : List.of(creator, newcomer)) {

@@ -18,6 +18,7 @@ import io.balticrelay.protocol.sync.Digest;
 import io.balticrelay.store.record.StoredMessage;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -338,6 +339,22 @@ public final class PrivateChannels implements PrivacyPolicy, AutoCloseable {
   public ChannelId getAlias(ChannelId channel) {
     KnownChannel known = knownChannels.get(channel);
     return known == null ? channel : known.ownAlias();
+  }
+
+  @Override
+  public ChannelId getAlias(ChannelId channel, MemberId author) {
+    return author.equals(self) ? getAlias(channel) : channel;
+  }
+
+  @Override
+  public Set<ChannelId> getPrivateChannels() {
+    return knownChannels.keySet();
+  }
+
+  @Override
+  public byte[] computeKeystream(ChannelId channel, byte[] input) {
+    String name = Objects.requireNonNull(knownChannels.get(channel)).name();
+    return ChannelCrypto.computeMac(name.getBytes(StandardCharsets.UTF_8), "dependency", input);
   }
 
   @Override

@@ -5,6 +5,7 @@ import io.balticrelay.node.internal.privacy.PrivateChannels;
 import io.balticrelay.node.internal.privacy.PrivateReader;
 import io.balticrelay.node.internal.state.FollowedChannels;
 import io.balticrelay.node.internal.state.IncompleteChannels;
+import io.balticrelay.protocol.channel.DependencyCipher;
 import io.balticrelay.protocol.channel.FetchPriority;
 import io.balticrelay.protocol.delivery.ChannelStreams;
 import io.balticrelay.protocol.delivery.StreamEntry;
@@ -14,6 +15,7 @@ import io.balticrelay.protocol.message.Dependency;
 import io.balticrelay.protocol.message.FeedFloor;
 import io.balticrelay.protocol.message.HeaderExtension;
 import io.balticrelay.protocol.message.MessageHeader;
+import io.balticrelay.protocol.message.Post;
 import io.balticrelay.store.ChannelReader;
 import io.balticrelay.store.DiskStore;
 import io.balticrelay.store.context.ReadErrorTimeout;
@@ -22,8 +24,10 @@ import io.balticrelay.store.record.StoredMessage;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -186,7 +190,7 @@ public final class StoreStreams implements ChannelStreams {
       entries.add(
           StreamEntry.createGap(channel, afterOffset + 1, reader.getPrefixHash(afterOffset + 1)));
     }
-    Map<Long, Set<Dependency>> repeatDependencies = reader.findRepeatDependencies(messages);
+    Map<Long, List<MessageHeader>> repeatHeaders = reader.findRepeatHeaders(messages);
     Map<MemberId, Long> lastSequences = new HashMap<>();
     for (StoredMessage message : messages) {
       // Backfill waits for no key and no dependency, or it would delay readers that skip it.
@@ -200,23 +204,31 @@ public final class StoreStreams implements ChannelStreams {
         incrementVersion(channel);
         break;
       }
+      Post post = message.toPost();
       StreamEntry entry =
           StreamEntry.fromPost(
               channel,
               message.offset(),
               message.author(),
               message.sequence(),
-              message.toPost(),
+              DependencyCipher.hasEncryptedChange(post.header())
+                  ? post.withHeader(decryptHeader(message.author(), post.header()))
+                  : post,
               message.prefixHash());
       if (isBackfill) {
         entries.add(entry.withDependencies(List.of(), true));
         continue;
       }
       List<Dependency> dependencies = entry.dependencies();
-      Set<Dependency> inherited = repeatDependencies.getOrDefault(message.offset(), Set.of());
-      if (!inherited.isEmpty()) {
-        dependencies = new ArrayList<>(dependencies);
-        dependencies.addAll(inherited);
+      List<MessageHeader> repeats = repeatHeaders.getOrDefault(message.offset(), List.of());
+      if (!repeats.isEmpty()) {
+        Set<Dependency> all = new LinkedHashSet<>(dependencies);
+        for (MessageHeader repeat : repeats) {
+          all.addAll(
+              HeaderExtension.getDependencies(
+                  Objects.requireNonNull(decryptHeader(message.author(), repeat))));
+        }
+        dependencies = new ArrayList<>(all);
       }
       Long lastSequence = lastSequences.put(message.author(), message.sequence());
       // Only a message above a floor repeats them, or a release would not end the author's waits.
@@ -224,7 +236,7 @@ public final class StoreStreams implements ChannelStreams {
           message.sequence() > 1
               && (lastSequence == null || lastSequence != message.sequence() - 1)
               && followsFloor(entry);
-      MessageHeader header = isAboveFloor ? message.toPost().header() : null;
+      MessageHeader header = isAboveFloor ? decryptHeader(message.author(), post.header()) : null;
       if (header != null) {
         dependencies = new ArrayList<>(dependencies);
         dependencies.addAll(HeaderExtension.getInheritedDependencies(header));
@@ -248,8 +260,13 @@ public final class StoreStreams implements ChannelStreams {
     return message != null && message.arrival() == Arrival.RECOVERED;
   }
 
-  /** Returns the direct and the inherited dependencies of {@code header}. */
-  List<Dependency> getFrontier(MemberId author, MessageHeader header) {
+  private @Nullable MessageHeader decryptHeader(MemberId author, @Nullable MessageHeader header) {
+    return DependencyCipher.decryptHeader(privateChannels, author, header);
+  }
+
+  /** Returns the direct and the inherited dependencies of the header {@code encrypted}. */
+  List<Dependency> getFrontier(MemberId author, MessageHeader encrypted) {
+    MessageHeader header = Objects.requireNonNull(decryptHeader(author, encrypted));
     List<Dependency> dependencies = new ArrayList<>(HeaderExtension.getDependencies(header));
     dependencies.addAll(HeaderExtension.getInheritedDependencies(header));
     return privateChannels.resolveAliases(author, dependencies);
