@@ -15,7 +15,7 @@ class OpenHistoryBugsTest {
   private static final Duration SEED_TIMEOUT = Duration.ofMinutes(2);
 
   @ParameterizedTest(name = "seed {0}: {1}")
-  @CsvSource({"1000000008149, held_back"})
+  @CsvSource({"1000000008149, held_back", "88400530, device_order", "88500372, device_order"})
   @ExpectedFailure("a random history breaks a promise")
   void historyKeepsThePromises(long seed, String knownViolation) {
     assertNoViolation(seed, knownViolation);
@@ -65,6 +65,7 @@ class OpenHistoryBugsTest {
     "7171615, an unsaved post",
     "7081265, plaintext on disk",
     "3072758, not traced",
+    "1000088300080, early pruning after the restore of a concurrent backup",
     "12170909, a hang"
   })
   @EnabledIfSystemProperty(named = "baltic.slowBugs", matches = "true")
