@@ -10,7 +10,10 @@ return and 5% for a live message.
 | --- | --- | --- | --- |
 | Before | 2.28 | 3.56 | 63 / 190 |
 | Batches every 200 ms | 1.94 | 3.52 | 67 / 266 |
-| Also a sync that waits 10 ms for the rest of the batch (dropped) | 1.98 | 3.53 | 67 / 285 |
+| Also a sync that waits 10 ms for the rest of the batch | 1.98 | 3.53 | 67 / 285 |
+
+With a sync for each channel's file, that delay gained nothing, and I dropped it. Once one write-ahead log served all channels, a delay of
+20 ms took a message from 1.96 to 1.81 ms, and live p50 / p99 from 67 / 245 to 71 / 279 ms. It is in use.
 
 In the simulated `steady` with 200 devices, live p50 / p99 rose from 88 / 143 to 91 / 313 ms. Saving stayed at 90 / 141 ms.
 An interval of 400 ms would exceed the limit of 500 ms for p99, and was not run.

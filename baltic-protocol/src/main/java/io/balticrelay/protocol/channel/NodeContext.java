@@ -153,6 +153,11 @@ public final class NodeContext extends PortContext {
     syncTimer.scheduleWithin(Math.max(0, lastSyncMillis + intervalMillis - getTimeMillis()));
   }
 
+  /** Like {@link #requestSync}, but within {@code delayMillis}. */
+  public void requestDelayedSync(int delayMillis) {
+    syncTimer.scheduleWithin(delayMillis);
+  }
+
   private void onSynced(@Nullable StoreException failure) {
     isSyncRunning = false;
     if (failure != null) {

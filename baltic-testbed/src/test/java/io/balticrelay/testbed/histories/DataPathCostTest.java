@@ -94,7 +94,7 @@ class DataPathCostTest {
         phones,
         POST_COUNT,
         Map.of(
-            Cost.WAKE_UPS, 5.5, Cost.RECEIVED_FRAMES, 2.7, Cost.FILE_READS, 0.1, Cost.SYNCS, 1.3));
+            Cost.WAKE_UPS, 5.5, Cost.RECEIVED_FRAMES, 2.7, Cost.FILE_READS, 0.1, Cost.SYNCS, 0.65));
     assertCosts(
         laptops,
         POST_COUNT,
@@ -136,7 +136,7 @@ class DataPathCostTest {
 
     world.runFor(60_000);
 
-    assertCosts(phones, 60, Map.of(Cost.WAKE_UPS, 3.6, Cost.FILE_READS, 0.0, Cost.SYNCS, 0.0));
+    assertCosts(phones, 60, Map.of(Cost.WAKE_UPS, 3.1, Cost.FILE_READS, 0.0, Cost.SYNCS, 0.0));
   }
 
   /** Posts from random laptops to random channels, at exponentially distributed intervals. */
