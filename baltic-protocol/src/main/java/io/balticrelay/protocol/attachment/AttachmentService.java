@@ -14,6 +14,7 @@ import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,7 @@ public final class AttachmentService {
   /**
    * Resumes saving the stored attachments, and registers the handlers of their frames.
    *
+   * @param isLimited selects the channels in which the application has made this device no holder
    * @param savedListener takes each own attachment that is saved, and its holders
    * @throws StoreException if the stored attachments cannot be listed. Nothing is registered then.
    */
@@ -39,6 +41,7 @@ public final class AttachmentService {
       TransferServices services,
       AttachmentStore store,
       AttachmentQuota quota,
+      Predicate<ChannelId> isLimited,
       BiConsumer<AttachmentId, List<MemberId>> savedListener) {
     this.store = store;
     context = services.context();
@@ -50,7 +53,13 @@ public final class AttachmentService {
     proxies = new ProxyFetches(context, table, routes, downloads, server);
     saver = new AttachmentSaver(context, table, savedListener);
     // An unsaved own attachment is known as such only by its role, which a pin would replace.
-    duties = new PinDuties(context, table, downloads, id -> !saver.isUnsaved(id), saver::onPinned);
+    duties =
+        new PinDuties(
+            context,
+            table,
+            downloads,
+            id -> !saver.isUnsaved(id) && !isLimited.test(id.channel()),
+            saver::onPinned);
     table.trimCache(Set.of());
     context.setPruningListener(
         new AttachmentPruner(context, table, saver::isUnsaved, this::deleteExpired)

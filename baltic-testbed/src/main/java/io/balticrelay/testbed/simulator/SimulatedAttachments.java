@@ -37,6 +37,7 @@ public final class SimulatedAttachments {
             node.getTransferServices(),
             store,
             AttachmentQuota.getDefault(deviceClass),
+            channel -> false,
             (id, holders) -> savedCallbacks.getOrDefault(id, () -> {}).run());
   }
 

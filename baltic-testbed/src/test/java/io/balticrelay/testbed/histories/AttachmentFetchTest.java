@@ -7,8 +7,10 @@ import io.balticrelay.node.BalticException.Reason;
 import io.balticrelay.node.attachment.AttachmentReader;
 import io.balticrelay.node.attachment.ProgressListener;
 import io.balticrelay.protocol.attachment.AttachmentId;
+import io.balticrelay.protocol.attachment.BlockResponse;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -108,6 +110,36 @@ class AttachmentFetchTest extends AttachmentFixture {
     for (Device holder : holders) {
       assertThat(listFiles(holder).get(0)).hasBinaryContent(intactFile);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"forged", "empty", "refused", "silent"})
+  void faultySourcesCostOnlyTime(String fault) throws IOException {
+    startDevices(5);
+    byte[] content = createContent(PHOTO_BYTES);
+    String reference = putContent(content);
+    List<Device> holders = awaitHolders(reference);
+    author.killProcess();
+    for (Device holder : holders.subList(0, 2)) {
+      world.frameRewriters.put(
+          holder,
+          frame ->
+              frame instanceof BlockResponse response ? alterResponse(response, fault) : frame);
+    }
+
+    assertThat(getContent(listBystanders(holders).get(0), reference)).isEqualTo(content);
+  }
+
+  private static BlockResponse alterResponse(BlockResponse response, String fault) {
+    List<ByteBuffer> zeroBlocks =
+        response.blocks().stream().map(block -> ByteBuffer.allocate(block.remaining())).toList();
+    return new BlockResponse(
+        response.id(),
+        fault.equals("silent") ? 0 : response.requestId(),
+        response.firstIndex(),
+        fault.equals("forged") ? zeroBlocks : List.of(),
+        response.isLast(),
+        fault.equals("refused") ? 1 : 0);
   }
 
   @Test

@@ -2,9 +2,15 @@ package io.balticrelay.testbed.histories;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.balticrelay.node.BalticException.Reason;
+import io.balticrelay.node.ChannelOptions;
 import io.balticrelay.node.RetentionPolicies;
+import io.balticrelay.protocol.attachment.PinResponse;
+import io.balticrelay.protocol.attachment.Receipt;
+import io.balticrelay.protocol.channel.FetchPriority;
 import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.identity.Credential;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.testbed.workload.AccessLink;
 import java.io.IOException;
@@ -99,6 +105,26 @@ class AttachmentSavingTest extends AttachmentFixture {
   }
 
   @Test
+  void limitedFollowersAreNoHolders() throws IOException {
+    startDevices(5);
+    List<ChannelOptions> options =
+        List.of(
+            ChannelOptions.DEFAULT.withMaxBytes(ChannelOptions.MIN_MAX_BYTES),
+            ChannelOptions.DEFAULT.withPriority(FetchPriority.ON_DEMAND));
+    for (int index = 0; index < options.size(); index++) {
+      world.awaitResult(
+          world.devices.get(index).getNode().followChannel(CHANNEL, options.get(index)));
+    }
+
+    String reference = putContent(createContent(PHOTO_BYTES));
+    world.runFor(60_000);
+
+    assertThat(world.devices)
+        .map(device -> getStatus(device, reference).storedBytes() > 0)
+        .containsExactly(false, false, true, true, true);
+  }
+
+  @Test
   void countsNoHolderWhoseCopyIsDamaged() throws IOException {
     startDevices(4);
     String reference = putContent(createContent(PHOTO_BYTES));
@@ -118,6 +144,31 @@ class AttachmentSavingTest extends AttachmentFixture {
     author.killProcess();
     author.startProcess(false);
     assertThat(awaitHolders(reference)).hasSize(3);
+  }
+
+  @Test
+  void countsNoReceiptWithAnotherMembersSignature() throws IOException {
+    startDevices(4);
+    for (Device device : listBystanders(List.of())) {
+      world.frameRewriters.put(
+          device, frame -> frame instanceof PinResponse response ? forgeReceipts(response) : frame);
+    }
+
+    String reference = putContent(createContent(PHOTO_BYTES));
+    world.runFor(30_000);
+
+    assertThat(getStatus(author, reference).isSaved()).isFalse();
+  }
+
+  private PinResponse forgeReceipts(PinResponse response) {
+    ByteString signature = ByteString.copyFrom(new byte[Credential.SIGNATURE_BYTES]);
+    return new PinResponse(
+        response.id(),
+        0,
+        0,
+        listBystanders(List.of()).stream()
+            .map(device -> new Receipt(device.credential, signature))
+            .toList());
   }
 
   @ParameterizedTest

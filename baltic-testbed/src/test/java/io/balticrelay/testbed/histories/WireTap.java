@@ -7,6 +7,7 @@ import io.balticrelay.testbed.simulator.engine.VirtualProcess;
 import io.balticrelay.testbed.simulator.network.TrafficTap;
 import java.nio.ByteBuffer;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 
 /** Passes each frame of a device through its encoding, so that nodes share no object. */
@@ -20,7 +21,10 @@ record WireTap(World world, Device device) implements TrafficTap {
   public Frame onSend(MemberId peer, Frame frame, int encodedBytes) {
     ByteBuffer bytes = ByteBuffer.allocate(encodedBytes);
     FrameCodec.encodeFrame(frame, bytes);
-    return FrameCodec.decodeFrame(bytes.flip());
+    return world
+        .frameRewriters
+        .getOrDefault(device, UnaryOperator.identity())
+        .apply(FrameCodec.decodeFrame(bytes.flip()));
   }
 
   @Override

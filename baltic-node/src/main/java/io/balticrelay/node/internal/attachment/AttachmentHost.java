@@ -4,10 +4,12 @@ import io.balticrelay.node.BalticException;
 import io.balticrelay.node.identity.Crypto;
 import io.balticrelay.node.internal.execution.LimitedExecutor;
 import io.balticrelay.node.internal.execution.ProtocolCalls;
+import io.balticrelay.node.internal.state.FollowedChannels;
 import io.balticrelay.node.internal.state.NodeServices;
 import io.balticrelay.protocol.attachment.AttachmentId;
 import io.balticrelay.protocol.attachment.AttachmentQuota;
 import io.balticrelay.protocol.attachment.AttachmentService;
+import io.balticrelay.protocol.channel.FetchPriority;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.port.StoreException;
@@ -66,7 +68,11 @@ public final class AttachmentHost {
     try {
       service =
           new AttachmentService(
-              services.getProtocol().getTransferServices(), store, quota, this::onSaved);
+              services.getProtocol().getTransferServices(),
+              store,
+              quota,
+              this::isLimited,
+              this::onSaved);
     } catch (StoreException e) {
       startFailure = e;
       services.scheduler().schedule(START_RETRY_MILLIS, this::startService);
@@ -114,6 +120,14 @@ public final class AttachmentHost {
             promise.setResult(List.copyOf(holders));
           }
         });
+  }
+
+  private boolean isLimited(ChannelId channel) {
+    FollowedChannels channels = services.followedChannels();
+    String name = channels.findName(channel);
+    return name != null
+        && (channels.getMaxBytes(name) > 0
+            || channels.getConfiguredPriority(name) == FetchPriority.ON_DEMAND);
   }
 
   private void onSaved(AttachmentId id, List<MemberId> holders) {
