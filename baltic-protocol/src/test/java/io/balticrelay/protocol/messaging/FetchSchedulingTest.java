@@ -192,6 +192,22 @@ class FetchSchedulingTest {
   }
 
   @Test
+  void repeatsPreviewThatWaitsForACollapsedRelay() {
+    storeHistory(CHANNEL, 10, 1_000);
+    phone.service.setPriority(CHANNEL, FetchPriority.HIGH);
+    linkSlowly(phone);
+    laptops.forEach(laptop -> phone.findLink(laptop).isRelayed = true);
+    laptops.get(0).findLink(phone).stallBulkLane(30_000);
+
+    fleet.advanceTime(1_500);
+
+    assertThat(laptops.subList(1, 3))
+        .flatExtracting(laptop -> phone.findLink(laptop).getSentFrames(PreviewRequestFrame.class))
+        .filteredOn(request -> request.head() == null)
+        .hasSize(1);
+  }
+
+  @Test
   void requestsNoSecondPreviewWhileTheFirstArrives() {
     FakeFleet.storeRanges(laptops, fleet.createFeed(100, 50_000));
     phone.service.setPriority(CHANNEL, FetchPriority.HIGH);
