@@ -126,18 +126,6 @@ final class Device {
     return world.mayBePruned(post) || getFollowing(post.channel).wasLimited();
   }
 
-  /**
-   * Returns whether {@code post} was signed again, and a limit may have left this device no trace
-   * of its first copy. That is a documented limit, and each case is counted.
-   */
-  boolean mayLackOriginal(ModelPost post) {
-    Following following = getFollowing(post.channel);
-    boolean isExcused =
-        (following.wasLimited() || following.isOnDemand) && (post.isResubmitted || post.isRestored);
-    world.evictedOriginalExcuseCount += isExcused ? 1 : 0;
-    return isExcused;
-  }
-
   long getWallTimeMillis() {
     return process.getWallTimeMillis() + clockErrorMillis;
   }

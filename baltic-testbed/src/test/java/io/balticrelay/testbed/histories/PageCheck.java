@@ -59,7 +59,7 @@ final class PageCheck {
     if (post != null && !postIndexes.get(post.index)) {
       postIndexes.set(post.index);
       posts.add(post);
-    } else if (post != null && !device.mayLackOriginal(post)) {
+    } else if (post != null) {
       world.reportViolation("page_duplicate", "the pages of %s repeat %s", device, post);
     }
   }

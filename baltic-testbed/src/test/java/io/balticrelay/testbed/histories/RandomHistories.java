@@ -59,7 +59,7 @@ final class RandomHistories {
       }
     }
     System.out.printf(
-        "%d of %d seeds pass: %d posts, %d saved, %d deliveries, %d pruned errors, %d excused until forget-backlog, %d excused duplicates of evicted posts; seeds by violation: %s%n",
+        "%d of %d seeds pass: %d posts, %d saved, %d deliveries, %d pruned errors, %d excused until forget-backlog; seeds by violation: %s%n",
         results.stream().filter(result -> result.violations().isEmpty()).count(),
         seedCount,
         results.stream().mapToLong(RandomHistory.Result::postCount).sum(),
@@ -67,7 +67,6 @@ final class RandomHistories {
         results.stream().mapToLong(RandomHistory.Result::deliveryCount).sum(),
         results.stream().mapToLong(RandomHistory.Result::prunedErrorCount).sum(),
         results.stream().mapToLong(RandomHistory.Result::forgottenBacklogExcuseCount).sum(),
-        results.stream().mapToLong(RandomHistory.Result::evictedOriginalExcuseCount).sum(),
         seedCounts);
     return seedCounts.isEmpty();
   }

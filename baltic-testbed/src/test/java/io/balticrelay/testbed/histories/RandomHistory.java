@@ -36,7 +36,6 @@ final class RandomHistory {
       long deliveryCount,
       long prunedErrorCount,
       long forgottenBacklogExcuseCount,
-      long evictedOriginalExcuseCount,
       Map<String, String> violations) {}
 
   private RandomHistory(World world) {
@@ -81,7 +80,6 @@ final class RandomHistory {
         world.deliveryCount,
         world.prunedErrorCount,
         world.forgottenBacklogExcuseCount,
-        world.evictedOriginalExcuseCount,
         world.violations);
   }
 
