@@ -62,6 +62,11 @@ A record for each attachment would put up to 100,000 keys into `state`. A file's
 
 Only a device with the channel's log deletes. Sending the policy with the pin was rejected: such a holder would never hear of an extension, and would delete saved content.
 
+## Tests
+
+Two builds with several mutations each showed that the tests notice a missing sync, block verification, receipt verification, quota, route, holder search, revocation check and pruning.
+A wrong guess that a test caught: `FollowedChannels.getPriority` reports an on-demand channel as paused, so such a device still pinned.
+
 ## Costs
 
 - Proxies add 40% to the fetched bytes. The flood costs about 7,000 frames of 48 bytes for each photo, which is 2% of its transfers.
