@@ -48,6 +48,10 @@ class BirthdayPuncherTest {
   private final class CountingSocket implements Network.Socket {
     private boolean isPunching;
 
+    CountingSocket() {
+      maxDescriptorCount = Math.max(maxDescriptorCount, ++descriptorCount);
+    }
+
     @Override
     public void sendPacket(Packet packet, InetSocketAddress recipient) {
       if (packet instanceof PunchPacket && !isPunching) {
@@ -64,6 +68,7 @@ class BirthdayPuncherTest {
 
     @Override
     public void close() {
+      descriptorCount--;
       openSocketCount -= isPunching ? 1 : 0;
     }
   }
@@ -78,6 +83,10 @@ class BirthdayPuncherTest {
   private int totalSocketCount;
   private int openSocketCount;
   private int maxSocketCount;
+
+  // These include the sockets that test the NAT.
+  private int descriptorCount;
+  private int maxDescriptorCount;
 
   private Connection openRelayedLink() {
     Candidate relayed = new Candidate(Candidate.Kind.RELAY, relay.address);
@@ -172,5 +181,8 @@ class BirthdayPuncherTest {
 
     assertThat(maxSocketCount).isEqualTo(384);
     assertThat(totalSocketCount).isEqualTo(8 * 3 * 128);
+    // The tests of two stages may overlap, with one socket for each batch of 32.
+    assertThat(maxDescriptorCount).isLessThanOrEqualTo(384 + 2 * 384 / 32);
+    assertThat(descriptorCount).isZero();
   }
 }
