@@ -16,6 +16,9 @@ One run each, on a machine with other load. Refused posts are dropped by the cli
 | The client keeps at most 200 posts unsaved (a test of the idea) | 12,690 | 1.0 / 3.1 | 0.66 / 5.4 | 9 |
 | `PostAdmission` (chosen) | 13,709 | 1.2 / 4.7 | 0.75 / 10.9 | 1 |
 
+Two more alternating pairs, with other seeds, saved 6,440 and 7,355 posts without admission, and 14,306 and 12,287 with it.
+The peak rate and the time to recover were not measured.
+
 A window alone would refuse an application on a slow link, where a long queue costs nothing, and a user whose offline posts are draining. So
 the node refuses only while its event loop is late, posts are being saved, and the application has made 256 posts in about 10 s. It starts at
 a queue of two seconds, and then holds one. The refusal happens on the caller's thread, so it costs the protocol thread nothing.
