@@ -3,7 +3,8 @@
 
 $BALTIC is the launcher. Three laptops and two phones follow every channel, on links without delay
 or loss. Four of them post. Authors and channels have Zipf distributions. A rate is sustained if the
-p99 of the live latency stays below one second. Limit the cores with taskset.
+p99 of the live latency stays below one second, and no post stays unsaved, as a refused one does.
+Limit the cores with taskset.
 """
 
 import argparse

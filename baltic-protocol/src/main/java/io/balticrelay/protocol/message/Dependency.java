@@ -59,7 +59,9 @@ public record Dependency(
 
   /** Returns the fields that {@link MessageHeader#dependencies} encodes. */
   public Dependency removeTimestamps() {
-    return new Dependency(channel, sequence, tag);
+    return draftTimestampMillis == 0 && timestampMillis == 0
+        ? this
+        : new Dependency(channel, sequence, tag);
   }
 
   public void writeTo(WireWriter writer) {

@@ -1,17 +1,18 @@
 package io.balticrelay.protocol.message;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.wire.schema.ReplicationSchema;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -44,7 +45,7 @@ public final class HeaderExtension {
   /** Returns {@code header} with the fields of {@link #encodeSaveState} replaced. */
   public static MessageHeader setSaveState(MessageHeader header, ByteString saveState) {
     ByteString otherFields =
-        parseFields(header).toBuilder()
+        getFields(header).toBuilder()
             .clearHasUnsavedDependency()
             .clearUnsavedTags()
             .clearDraftTags()
@@ -64,31 +65,31 @@ public final class HeaderExtension {
   public static MessageHeader setSharedFrontier(
       MessageHeader header, long id, Collection<ChannelId> omittedChannels) {
     ReplicationSchema.HeaderExtension.Builder fields =
-        parseFields(header).toBuilder().setSharedFrontierId(id).clearOmittedChannels();
+        getFields(header).toBuilder().setSharedFrontierId(id).clearOmittedChannels();
     omittedChannels.forEach(channel -> fields.addOmittedChannels(channel.value()));
-    return replaceExtension(header, fields.build().toByteString());
+    return createHeader(header, header.dependencies(), fields.build());
   }
 
   /** Returns the id of the shared frontier to which a draft's {@code header} refers, or 0. */
   public static long getSharedFrontierId(@Nullable MessageHeader header) {
-    return header == null ? 0 : parseFields(header).getSharedFrontierId();
+    return header == null ? 0 : getFields(header).getSharedFrontierId();
   }
 
   /** Returns the {@code omittedChannels} of {@link #setSharedFrontier}. */
   public static Set<ChannelId> getOmittedChannels(MessageHeader header) {
     Set<ChannelId> channels = new HashSet<>();
-    parseFields(header).getOmittedChannelsList().forEach(id -> channels.add(new ChannelId(id)));
+    getFields(header).getOmittedChannelsList().forEach(id -> channels.add(new ChannelId(id)));
     return channels;
   }
 
   /** Returns the nonce of the encrypted entries of {@code header}, or 0 if it has none. */
   public static long getNonce(MessageHeader header) {
-    return header.extension().isEmpty() ? 0 : parseFields(header).getNonce();
+    return header.extension().isEmpty() ? 0 : getFields(header).getNonce();
   }
 
   public static MessageHeader setNonce(MessageHeader header, long nonce) {
     return replaceExtension(
-        header, parseFields(header).toBuilder().setNonce(nonce).build().toByteString());
+        header, getFields(header).toBuilder().setNonce(nonce).build().toByteString());
   }
 
   private static MessageHeader replaceExtension(MessageHeader header, ByteString extension) {
@@ -107,7 +108,7 @@ public final class HeaderExtension {
   }
 
   public static boolean isPossibleRepeat(@Nullable MessageHeader header) {
-    return header != null && !header.extension().isEmpty() && parseFields(header).getMayRepeat();
+    return header != null && getFields(header).getMayRepeat();
   }
 
   /** Returns the header by which a submitted post passes the hash of its idempotency key. */
@@ -117,7 +118,7 @@ public final class HeaderExtension {
 
   /** Returns the hash of the post's idempotency key, or 0. */
   public static long getKeyHash(@Nullable MessageHeader header) {
-    return header == null || header.extension().isEmpty() ? 0 : parseFields(header).getKeyHash();
+    return header == null ? 0 : getFields(header).getKeyHash();
   }
 
   /** Returns {@code extension} with the key hash of {@code source}, if that has one. */
@@ -135,34 +136,52 @@ public final class HeaderExtension {
 
   /** Returns the dependencies that were not yet saved when the message was posted. */
   public static List<Dependency> getUnsavedDependencies(@Nullable MessageHeader header) {
-    if (header == null || header.extension().isEmpty()) {
+    if (header == null || !getFields(header).getHasUnsavedDependency()) {
       return List.of();
     }
-    ReplicationSchema.HeaderExtension fields = parseFields(header);
-    Set<Integer> tags = new HashSet<>(fields.getUnsavedTagsList());
-    List<Dependency> unsaved = new ArrayList<>(getDependencies(header));
-    unsaved.removeIf(
-        dependency ->
-            !fields.getHasUnsavedDependency()
-                || !(tags.isEmpty() || tags.contains(dependency.tag())));
+    ParsedExtension parsed = header.getParsedExtension();
+    List<Dependency> unsaved = parsed.unsavedDependencies;
+    if (unsaved == null) {
+      unsaved = Collections.unmodifiableList(selectDependencies(header, true));
+      parsed.unsavedDependencies = unsaved;
+    }
     return unsaved;
   }
 
   /** Returns the dependencies that were saved when the message was posted. */
   public static List<Dependency> getSavedDependencies(@Nullable MessageHeader header) {
-    if (header == null || header.dependencies().isEmpty()) {
+    if (header == null) {
       return List.of();
     }
-    List<Dependency> saved = new ArrayList<>(getDependencies(header));
-    saved.removeAll(new HashSet<>(getUnsavedDependencies(header)));
-    return saved;
+    return getFields(header).getHasUnsavedDependency()
+        ? selectDependencies(header, false)
+        : getDependencies(header);
+  }
+
+  /** Takes a {@code header} with an unsaved dependency. If it lists no tag, all are unsaved. */
+  private static List<Dependency> selectDependencies(MessageHeader header, boolean isUnsaved) {
+    Set<Integer> tags = new HashSet<>(getFields(header).getUnsavedTagsList());
+    List<Dependency> selected = new ArrayList<>();
+    for (Dependency dependency : getDependencies(header)) {
+      if (isUnsaved == (tags.isEmpty() || tags.contains(dependency.tag()))) {
+        selected.add(dependency);
+      }
+    }
+    return selected;
   }
 
   /** Returns how far, at least, the author's feeds in other channels were saved. */
   public static Map<ChannelId, Long> getSavedLengths(@Nullable MessageHeader header) {
-    return header == null || header.extension().isEmpty()
-        ? Map.of()
-        : decodeLengths(parseFields(header).getSavedLengths());
+    if (header == null || !getFields(header).hasSavedLengths()) {
+      return Map.of();
+    }
+    ParsedExtension parsed = header.getParsedExtension();
+    Map<ChannelId, Long> lengths = parsed.savedLengths;
+    if (lengths == null) {
+      lengths = Collections.unmodifiableSortedMap(decodeLengths(parsed.fields.getSavedLengths()));
+      parsed.savedLengths = lengths;
+    }
+    return lengths;
   }
 
   public static ReplicationSchema.SavedLengths encodeLengths(Map<ChannelId, Long> lengths) {
@@ -171,8 +190,8 @@ public final class HeaderExtension {
     return fields.build();
   }
 
-  public static Map<ChannelId, Long> decodeLengths(ReplicationSchema.SavedLengths fields) {
-    Map<ChannelId, Long> lengths = new TreeMap<>();
+  public static SortedMap<ChannelId, Long> decodeLengths(ReplicationSchema.SavedLengths fields) {
+    SortedMap<ChannelId, Long> lengths = new TreeMap<>();
     for (int index = 0;
         index < Math.min(fields.getChannelsCount(), fields.getLengthsCount());
         index++) {
@@ -183,17 +202,33 @@ public final class HeaderExtension {
 
   /** Returns the dependencies of {@code header}, with their timestamps and draft timestamps. */
   public static List<Dependency> getDependencies(MessageHeader header) {
-    return header.extension().isEmpty() || header.dependencies().isEmpty()
-        ? header.dependencies()
-        : addTimestamps(header.dependencies(), header, parseFields(header));
+    if (header.extension().isEmpty() || header.dependencies().isEmpty()) {
+      return header.dependencies();
+    }
+    ParsedExtension parsed = header.getParsedExtension();
+    List<Dependency> timed = parsed.dependencies;
+    if (timed == null) {
+      timed = addTimestamps(header.dependencies(), header, parsed.fields);
+      parsed.dependencies = timed;
+    }
+    return timed;
   }
 
   /** Returns the dependencies that {@code header} repeats from the earlier messages of its feed. */
   public static List<Dependency> getInheritedDependencies(@Nullable MessageHeader header) {
-    if (header == null || header.extension().isEmpty()) {
+    if (header == null || getFields(header).getInheritedChannelsCount() == 0) {
       return List.of();
     }
-    ReplicationSchema.HeaderExtension fields = parseFields(header);
+    ParsedExtension parsed = header.getParsedExtension();
+    List<Dependency> inherited = parsed.inheritedDependencies;
+    if (inherited == null) {
+      inherited = addTimestamps(decodeInherited(parsed.fields), header, parsed.fields);
+      parsed.inheritedDependencies = inherited;
+    }
+    return inherited;
+  }
+
+  private static List<Dependency> decodeInherited(ReplicationSchema.HeaderExtension fields) {
     int count =
         Math.min(
             fields.getInheritedChannelsCount(),
@@ -206,12 +241,17 @@ public final class HeaderExtension {
               clampValue(fields.getInheritedSequences(index)),
               fields.getInheritedTags(index)));
     }
-    return addTimestamps(inherited, header, fields);
+    return inherited;
+  }
+
+  /** Returns whether a dependency has a {@link Dependency#draftTimestampMillis}. */
+  public static boolean hasDraftTimestamp(MessageHeader header) {
+    return getFields(header).getDraftTagsCount() > 0;
   }
 
   /** Returns whether an inherited dependency is in the channel of a direct one. */
   public static boolean hasSideBranch(@Nullable MessageHeader header) {
-    return header != null && parseFields(header).getHasSideBranch();
+    return header != null && getFields(header).getHasSideBranch();
   }
 
   /** Returns the inherited dependencies that were saved when the message was signed. */
@@ -219,7 +259,7 @@ public final class HeaderExtension {
     if (header == null || header.extension().isEmpty()) {
       return List.of();
     }
-    ReplicationSchema.HeaderExtension fields = parseFields(header);
+    ReplicationSchema.HeaderExtension fields = getFields(header);
     long[] masks = new long[1 + fields.getFurtherSavedMasksCount()];
     masks[0] = fields.getSavedInheritedMask();
     for (int index = 1; index < masks.length; index++) {
@@ -239,9 +279,7 @@ public final class HeaderExtension {
 
   /** Returns whether the direct and inherited dependencies cover all of the author's channels. */
   public static boolean isFrontierComplete(@Nullable MessageHeader header) {
-    return header != null
-        && !header.extension().isEmpty()
-        && parseFields(header).getIsFrontierComplete();
+    return header != null && getFields(header).getIsFrontierComplete();
   }
 
   /**
@@ -270,9 +308,11 @@ public final class HeaderExtension {
     }
     long[] masks = savedIndexes.toLongArray();
     Set<ChannelId> directChannels = new HashSet<>();
-    dependencies.forEach(dependency -> directChannels.add(dependency.channel()));
+    if (!inherited.isEmpty()) {
+      dependencies.forEach(dependency -> directChannels.add(dependency.channel()));
+    }
     ReplicationSchema.HeaderExtension.Builder fields =
-        parseFields(header).toBuilder()
+        getFields(header).toBuilder()
             .clearTimedTags()
             .clearAges()
             .clearInheritedChannels()
@@ -305,12 +345,22 @@ public final class HeaderExtension {
     }
     List<Dependency> direct = new ArrayList<>(dependencies);
     direct.replaceAll(Dependency::removeTimestamps);
-    return new MessageHeader(
-        header.timestampMillis(),
-        header.clock(),
-        direct,
-        header.keyEpoch(),
-        fields.build().toByteString());
+    return createHeader(header, direct, fields.build());
+  }
+
+  private static MessageHeader createHeader(
+      MessageHeader original,
+      List<Dependency> dependencies,
+      ReplicationSchema.HeaderExtension fields) {
+    MessageHeader header =
+        new MessageHeader(
+            original.timestampMillis(),
+            original.clock(),
+            dependencies,
+            original.keyEpoch(),
+            fields.toByteString());
+    header.cacheExtension(new ParsedExtension(fields));
+    return header;
   }
 
   private static List<Dependency> addTimestamps(
@@ -335,12 +385,12 @@ public final class HeaderExtension {
                   ? 0
                   : clampValue(header.timestampMillis() - fields.getAges(ageIndex)));
         });
-    return timed;
+    return Collections.unmodifiableList(timed);
   }
 
   /** Returns the first index of each of {@code tags}. */
   private static Map<Integer, Integer> indexTags(List<Integer> tags) {
-    Map<Integer, Integer> indexes = new HashMap<>();
+    Map<Integer, Integer> indexes = new HashMap<>(2 * tags.size());
     for (int index = 0; index < tags.size(); index++) {
       indexes.putIfAbsent(tags.get(index), index);
     }
@@ -351,11 +401,9 @@ public final class HeaderExtension {
     return Math.max(0, Math.min(MessageHeader.MAX_CLOCK, value));
   }
 
-  private static ReplicationSchema.HeaderExtension parseFields(MessageHeader header) {
-    try {
-      return ReplicationSchema.HeaderExtension.parseFrom(header.extension());
-    } catch (InvalidProtocolBufferException e) {
-      return ReplicationSchema.HeaderExtension.getDefaultInstance();
-    }
+  private static ReplicationSchema.HeaderExtension getFields(MessageHeader header) {
+    return header.extension().isEmpty()
+        ? ReplicationSchema.HeaderExtension.getDefaultInstance()
+        : header.getParsedExtension().fields;
   }
 }

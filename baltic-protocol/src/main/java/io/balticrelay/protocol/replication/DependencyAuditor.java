@@ -109,12 +109,35 @@ final class DependencyAuditor {
 
   /** Takes a {@code draft} of {@code channel} that was in the outbox when it was opened. */
   void addReloadedDraft(ChannelId channel, Post draft) {
-    addDraft(channel, draft, this::getProcessBound);
+    addDraft(
+        channel, HeaderExtension.getUnsavedDependencies(draft.header()), this::getProcessBound);
   }
 
-  /** Takes a new {@code draft} of {@code channel}, which follows every signed message. */
-  void addNewDraft(ChannelId channel, Post draft) {
-    addDraft(channel, draft, this::getNextBound);
+  /**
+   * Takes the {@code entries} of a new draft of {@code channel}, which follows every signed
+   * message.
+   */
+  void addNewDraft(ChannelId channel, List<FrontierEntry> entries) {
+    List<Dependency> unsaved = new ArrayList<>();
+    for (FrontierEntry entry : entries) {
+      if (entry.isUnsaved()) {
+        unsaved.add(entry.dependency());
+      }
+    }
+    addDraft(channel, unsaved, this::getNextBound);
+  }
+
+  /** Takes a {@code post} that is in the log at {@code sequence}, and so needs no release. */
+  void resolveDependency(ChannelId channel, Post post, long sequence) {
+    Map<Integer, Entry> dependencies = unresolved.get(getAlias(channel));
+    Entry entry = dependencies == null ? null : dependencies.get(post.getTag());
+    if (dependencies != null
+        && entry != null
+        && entry.dependency().sequence() <= sequence
+        && !replacingSequences.containsKey(post.getTag())) {
+      dependencies.remove(post.getTag());
+      storedValue.markDirty();
+    }
   }
 
   private SequenceBound getProcessBound(ChannelId alias) {
@@ -126,8 +149,7 @@ final class DependencyAuditor {
   }
 
   private void addDraft(
-      ChannelId channel, Post draft, Function<ChannelId, SequenceBound> getBound) {
-    List<Dependency> unsaved = HeaderExtension.getUnsavedDependencies(draft.header());
+      ChannelId channel, List<Dependency> unsaved, Function<ChannelId, SequenceBound> getBound) {
     for (Dependency dependency : unsaved) {
       if (!dependency.channel().equals(channel)) {
         addDependency(dependency, getBound.apply(dependency.channel()));
@@ -188,11 +210,15 @@ final class DependencyAuditor {
   }
 
   private void addDependency(Dependency dependency, SequenceBound bound) {
-    unresolved
-        .computeIfAbsent(dependency.channel(), unused -> new LinkedHashMap<>())
-        .merge(dependency.tag(), new Entry(dependency, bound), Entry::mergeEntry);
-    hasUnwrittenEntry = true;
-    storedValue.markDirty();
+    Map<Integer, Entry> entries =
+        unresolved.computeIfAbsent(dependency.channel(), unused -> new LinkedHashMap<>());
+    Entry previous = entries.get(dependency.tag());
+    if (!entries
+        .merge(dependency.tag(), new Entry(dependency, bound), Entry::mergeEntry)
+        .equals(previous)) {
+      hasUnwrittenEntry = true;
+      storedValue.markDirty();
+    }
   }
 
   /** Only a feed's latest posts can be unsaved, so this drops the lowest sequence numbers. */
@@ -229,13 +255,8 @@ final class DependencyAuditor {
 
   /** Takes an own range that has been appended, which saves searching the log for its posts. */
   void resolveDependencies(ChannelId channel, MessageRange range) {
-    Map<Integer, Entry> dependencies = unresolved.get(getAlias(channel));
-    for (int index = 0; dependencies != null && index < range.posts().size(); index++) {
-      Entry entry = dependencies.get(range.posts().get(index).getTag());
-      if (entry != null && entry.dependency().sequence() <= range.firstSequence() + index) {
-        dependencies.remove(entry.dependency().tag());
-        storedValue.markDirty();
-      }
+    for (int index = 0; index < range.posts().size(); index++) {
+      resolveDependency(channel, range.posts().get(index), range.firstSequence() + index);
     }
   }
 

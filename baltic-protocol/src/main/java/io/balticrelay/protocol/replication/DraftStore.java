@@ -13,13 +13,13 @@ import io.balticrelay.protocol.wire.schema.ReplicationSchema;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -94,9 +94,11 @@ final class DraftStore {
     return KEY_PREFIX + Long.toHexString(id);
   }
 
-  /** Adds {@code draft}, which has all of its dependencies, and returns its stored form. */
-  Post addDraft(ChannelId channel, Post draft) {
-    Post stored = compressDraft(draft);
+  /**
+   * Adds {@code draft} with all its dependencies, the {@code entries}, and returns its stored form.
+   */
+  Post addDraft(ChannelId channel, Post draft, List<FrontierEntry> entries) {
+    Post stored = subtractCurrent(draft, entries, updateCurrent(entries), true);
     outbox.addPost(channel, stored);
     addReference(channel, stored);
     return stored;
@@ -132,7 +134,7 @@ final class DraftStore {
   private Post replaceDraft(ChannelId channel, Post draft) {
     List<FrontierEntry> entries = DraftHeaders.getEntries(draft.header());
     boolean isFrontierStored = context.tryStoreOperation(() -> updateCurrent(entries));
-    Post stored = subtractCurrent(draft, entries);
+    Post stored = subtractCurrent(draft, entries, findDifference(entries), false);
     if (isFrontierStored) {
       context.tryStoreOperation(() -> outbox.replacePost(channel, stored));
     }
@@ -163,16 +165,14 @@ final class DraftStore {
             frontier != null && HeaderExtension.isFrontierComplete(header)));
   }
 
-  private Post compressDraft(Post draft) {
-    List<FrontierEntry> entries = DraftHeaders.getEntries(draft.header());
-    updateCurrent(entries);
-    return subtractCurrent(draft, entries);
-  }
-
-  /** Shares {@code entries} once the drafts' differences have cost as much as two copies. */
-  private void updateCurrent(List<FrontierEntry> entries) {
+  /**
+   * Shares {@code entries} once the drafts' differences have cost as much as two copies. Returns
+   * their difference from the frontier that is then current.
+   */
+  private List<FrontierEntry> updateCurrent(List<FrontierEntry> entries) {
+    List<FrontierEntry> difference = findDifference(entries);
     if (entries.size() >= MIN_SHARED_COUNT) {
-      unsharedCount += findDifference(entries).size();
+      unsharedCount += difference.size();
       if (unsharedCount > stores.size() * entries.size()) {
         ReplicationSchema.SharedFrontier.Builder fields =
             ReplicationSchema.SharedFrontier.newBuilder();
@@ -180,6 +180,7 @@ final class DraftStore {
         unwrittenValue = fields.build().toByteArray();
         current = addFrontier(unwrittenValue, entries);
         unsharedCount = 0;
+        difference = List.of();
       }
     }
     if (current != null && unwrittenValue != null) {
@@ -188,21 +189,21 @@ final class DraftStore {
       }
       unwrittenValue = null;
     }
+    return difference;
   }
 
-  private Post subtractCurrent(Post draft, List<FrontierEntry> entries) {
-    MessageHeader header = draft.header();
-    if (header == null || current == null) {
-      return draft;
+  private Post subtractCurrent(
+      Post draft, List<FrontierEntry> entries, List<FrontierEntry> difference, boolean isComplete) {
+    MessageHeader header =
+        DraftHeaders.setEntries(Objects.requireNonNull(draft.header()), difference, isComplete);
+    if (current == null) {
+      return draft.withHeader(header);
     }
-    Set<ChannelId> omittedChannels = new TreeSet<>();
+    Set<ChannelId> omittedChannels = new LinkedHashSet<>(2 * entries.size());
     current.entries().forEach(entry -> omittedChannels.add(entry.getChannel()));
     entries.forEach(entry -> omittedChannels.remove(entry.getChannel()));
-    MessageHeader difference =
-        DraftHeaders.setEntries(
-            header, findDifference(entries), HeaderExtension.isFrontierComplete(header));
     return draft.withHeader(
-        HeaderExtension.setSharedFrontier(difference, current.id(), omittedChannels));
+        HeaderExtension.setSharedFrontier(header, current.id(), omittedChannels));
   }
 
   /** Returns the {@code entries} of each channel for which {@link #current} has other entries. */
