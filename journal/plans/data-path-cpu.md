@@ -1,0 +1,29 @@
+# Plan: CPU time of the data path
+
+State and figures: [data-path-cpu.md](../decisions/data-path-cpu.md) and [push-batches.md](../decisions/push-batches.md). Nothing is
+left as a patch. `DataPathCostTest` counts wake-ups, encodings, frames, reads and syncs; lower its limits with each gain.
+
+To compare builds, start `measure_cpu.py` for each at the same time, with different ports. Runs one after another differ by 10%.
+
+## Next steps, largest first
+
+1. **Compiled code at the start.** Half of a return is the JVM's own work, so half the CPU time needs ahead-of-time compilation.
+   Trimming the product's code yields about 1% for each change.
+2. **Headers that do not grow with the channel count.** Every message repeats its author's last post in all other channels. Repeating
+   that only in every nth message would need readers above a floor to wait for the next complete one. This limits 500 channels.
+3. **Deadlines for the scans of each second. Not started.** Some 20 `runMaintenance` methods also serve as retries and as fallbacks for
+   missed events, so each needs its own audit. They are 8% of an idle second with 3 channels, and 6% under load with 500.
+   `LogPruner.scheduleChecks` has a wake-up of its own, which could share the protocol's tick. A quarter of the measured idle second
+   is the compiler, and a fifth is the testbed's status call.
+4. **The cost for each feed.** Signatures are 7% of a return, comparing heads 3%, evidence 3%, claiming spans 3% and `DependencyReporter` 3%.
+5. **Reads for acknowledgements.** `ChannelLog.contains` decodes a record unless the position is a head: 0.9 reads a message on a laptop.
+6. **Batches for forwarders, and longer ones while the event loop is late.** Not built.
+7. **RSS.** The class archive has the commands and the HTTP server too. A smaller heap trades 6 MiB for 5% of a return.
+
+## Not run
+
+`shared_core_fleet.py`, and payloads of 100 B and 60 KB.
+
+## A test with an incomplete oracle
+
+`RandomFaultTest` with `-Dbaltic.seedCount=200` failed 3 seeds before the batches, and 5 with an early form of them. See push-batches.md.
