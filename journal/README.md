@@ -6,15 +6,23 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 
 ## Plans
 
+- [Attachments: state and next steps](plans/attachments.md)
+- [Plan: a phone's budgets](plans/budgets.md)
+- [Plan: CPU time of the data path](plans/data-path-cpu.md)
+- [The download side of mass returns](plans/downloads.md)
+- [Idle channels: state and next steps](plans/idle-channels.md)
+- [Relays, contacts and overload: state and next steps](plans/relays-and-overload.md)
 
 ## Decisions
 
 - [An alarm that only a real clock could break](decisions/alarm-overflow.md)
+- [A laptop answers a resting phone in the phone's phase](decisions/aligned-heartbeats.md)
 - [Running on Android 10](decisions/android-runtime.md)
 - [Input that meant something else, and the limits of the HTTP API](decisions/api-input-and-limits.md)
 - [Only the API stays in io.balticrelay.node](decisions/api-package.md)
 - [Readers that starved the API, and the dashboard's view](decisions/api-readers-and-dashboard.md)
 - [Former holders, and saving from a slow uplink](decisions/archives.md)
+- [Attachments: self-verifying blocks, and holders in a chain](decisions/attachments.md)
 - [An author with many channels](decisions/authors-with-many-channels.md)
 - [Backfill](decisions/backfill.md)
 - [Which links carry the pushes](decisions/broadcast-tree.md)
@@ -24,14 +32,20 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [When a channel is current](decisions/catch-up-state.md)
 - [Checking the promises without a coordinator](decisions/checker.md)
 - [Checking `caughtUp`, the device stream and faulty members](decisions/checking-claims.md)
+- [A start continues the daily check, and an acknowledgement reads one feed](decisions/checks-after-a-start.md)
 - [A member whose own link collapses, and a contact that everyone dials](decisions/congested-members.md)
 - [Contact records that one member cannot poison](decisions/contact-records.md)
 - [Conversation order under wrong clocks](decisions/conversation-clock.md)
+- [No beacons in channels whose members can see the root](decisions/covered-channels.md)
 - [Asynchronous reads take a cursor](decisions/cursor-reads.md)
+- [CPU time of a return, a live message and a post](decisions/data-path-cpu.md)
 - [Dependency evidence has no scan limits](decisions/dependency-evidence-without-limits.md)
 - [The device stream](decisions/device-stream.md)
+- [A depth for each source, and a budget only behind a queue](decisions/download-budget.md)
 - [Durable renames](decisions/durable-renames.md)
 - [Emulating random ports, TCP and sites; text payloads](decisions/emulated-nats.md)
+- [Encrypt dependencies on private channels for each message](decisions/encrypted-private-dependencies.md)
+- [Keep dependency evidence for each branch](decisions/evidence-for-each-branch.md)
 - [A quick test loop, and one contract for the three logs](decisions/fast-tests.md)
 - [The fleet runner](decisions/fleet-runner.md)
 - [Floors that explain themselves](decisions/floor-reasons.md)
@@ -50,18 +64,23 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [`post --lines` decodes its input](decisions/lines-input-encodings.md)
 - [Emulating access links cheaply](decisions/link-emulation.md)
 - [Returns that compete for uplinks](decisions/mass-returns.md)
+- [A measured NAT budget, and relief for overloaded relays](decisions/measured-nat-budget.md)
 - [Message ids that cover the payload](decisions/message-ids.md)
 - [A message's CPU time above the transport](decisions/message-path-cpu.md)
 - [A node's CPU time and memory outside the transport](decisions/node-cpu.md)
 - [One vector, and the first request in the first flight](decisions/one-vector.md)
 - [A paced transport in place of QUIC](decisions/paced-transport.md)
 - [Repair from the passive view](decisions/passive-view.md)
+- [A phone's budgets: caches, on-demand channels and pages from peers](decisions/phone-budgets.md)
+- [Refusing posts while the CPU is short](decisions/post-admission.md)
 - [An author's order across channels and forks](decisions/post-order.md)
 - [Private channels](decisions/private-channels.md)
 - [Private channels: late encryption, linked keys and quotas](decisions/private-keys-and-quotas.md)
 - [Process start](decisions/process-start.md)
 - [Returns behind symmetric NATs, and slow paths](decisions/public-uplinks.md)
 - [One budget for punches](decisions/punch-budget.md)
+- [Pushes to a leaf leave in batches](decisions/push-batches.md)
+- [New revocations are pushed in batches](decisions/pushed-revocations.md)
 - [Random faults in simulation](decisions/random-faults.md)
 - [Random histories on whole nodes](decisions/random-histories.md)
 - [A contact whose peers have no UDP](decisions/reachability-over-tcp.md)
@@ -80,8 +99,11 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [The segment log: damage, offsets and shared history](decisions/segment-log.md)
 - [Comparing large sets](decisions/set-reconciliation.md)
 - [One statement of saved lengths for all naming channels](decisions/shared-saved-lengths.md)
+- [Small probes for silent contacts, and timeouts for long paths](decisions/silent-contacts-and-long-paths.md)
 - [A CPU budget in the simulator](decisions/simulated-cpu.md)
 - [The simulator's design](decisions/simulator-design.md)
+- [An author signs only as fast as its tree link drains](decisions/slow-author.md)
+- [Many small channels: more replicas, fewer links, and only shared channels on the wire](decisions/small-channels.md)
 - [Sources and windows](decisions/sources-and-windows.md)
 - [Links that outlived their other end](decisions/stale-packets.md)
 - [Stalls taken for congestion (open)](decisions/stalls-as-congestion.md)
@@ -100,10 +122,12 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [One scheduler for the uplink](decisions/uplink-scheduler.md)
 - [What counts as a copy](decisions/what-counts-as-a-copy.md)
 - [A draft names the last post of every other channel](decisions/whole-frontier-drafts.md)
+- [One sync for a round: concurrent syncs, and a write-ahead log under load](decisions/write-ahead-log.md)
 
 ## Measurements
 
 - [The baseline](measurements/baseline.md)
+- [The closing runs of the known bugs](measurements/closing-runs.md)
 - [What the fixes since c5910364 cost together](measurements/cost-of-fixes.md)
 - [What the design review's deletions saved](measurements/deletions.md)
 - [Audit of the documents](measurements/document-audit.md)
@@ -260,6 +284,7 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [A phone far from the roots never used its route](bugs/network/large-island-one-uplink.md)
 - [Two lossy phones made the contacts drop all UDP](bugs/network/lossy-phones-disable-udp.md)
 - [A link stayed open at one end while its control lane was stuck](bugs/network/lost-control-frame-half-done.md)
+- [A lost side branch kept a reader behind](bugs/network/lost-side-branch-keeps-reader-behind.md)
 - [Beacons of 512 channels filled an uplink of 250 kbit/s](bugs/network/many-channels-slow-uplink.md)
 - [A contact that moved with its name stayed isolated](bugs/network/moved-contact-name.md)
 - [The NAT check could fail by chance](bugs/network/nat-check-fails-by-chance.md)

@@ -85,3 +85,5 @@ A model that wrote none of these changes compared each old and new version. It d
 | `requestsAtItsOwnPaceOnlyWhilePushesQueue` | Counts pushes at the last post | The same limits, one batch interval later | As strict, given the ordered batching. Judged from its author's description. |
 | `BirthdayPuncherTest` | Bounds every socket; 448 probes; 128 sockets at once | Bounds the punching sockets; 448 probes in each of two rounds; 384 at once | Slightly weaker: nothing bounds the sockets that measure the NAT. Reported to its author. |
 | `Device.mayLackOriginal` of the histories | Every duplicate is a violation | On a device with a budget, the duplicate of a post that was signed again is only counted | Weaker: promise 3 has no such exemption, and 8 of 300 seeds need it. It belongs in the known issues. Judged from its author's description, and reported. |
+
+After this reading, their authors removed `Device.mayLackOriginal` and bounded all descriptors in `BirthdayPuncherTest`.
