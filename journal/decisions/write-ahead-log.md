@@ -45,3 +45,13 @@ prefix has become durable, so recovery, the index and the protocol are unchanged
 
 **Tests.** `WriteAheadLogTest`, `SyncCostTest`, a fuzz test of the file, and the random histories, whose stores use the log from four syncs on.
 With `AppendFile`'s sync removed, 4 of 12 histories with power-loss seeds failed.
+
+## Two losses that a second reading found
+
+Both were reproduced in `WriteAheadLogTest` before their fixes.
+
+- **Old entries overwrote new records.** A file that damage or an older copy had shortened kept its id, so an entry beyond its end was skipped only until appends had
+  passed that position. The first append to such a file now flushes and deletes the log, and fails if that is not possible at once. Dropping the entries in memory would not do,
+  because a second crash replays the file.
+- **A full disk discarded acknowledged messages.** After a power loss, a segment that could not be written for 10 s lost its entries, whatever the error. The test of that timeout
+  even used a full disk; it now uses an I/O error. On a full disk the log instead stays closed, and serves nothing, until there is space beyond the reserve.

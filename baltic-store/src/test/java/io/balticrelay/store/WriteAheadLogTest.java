@@ -260,6 +260,32 @@ class WriteAheadLogTest {
     assertThat(wal).doesNotExist();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void entriesBeyondAnOlderCopyOverwriteNoLaterRecord(boolean losesPower) throws IOException {
+    store.close();
+    byte[] olderSegment = Files.readAllBytes(segment);
+    store.openStore();
+    runRounds(GENERATION_ROUND_COUNT + 3);
+    store.close();
+    store.deleteFiles(".*\\.index");
+    Files.write(segment, olderSegment);
+    store.openStore();
+    List<TestMessage> later = TestMessage.createChain(BOB, feed.get(0), 100, 30, 200);
+
+    store.appendSingly(later);
+    assertThat(store.syncStore()).isNull();
+    if (losesPower) {
+      losePower(false);
+    }
+    store.advanceTime(5);
+    store.restartStore();
+
+    List<TestMessage> expected = new ArrayList<>(feed.subList(0, 1));
+    expected.addAll(later);
+    store.assertDelivered(expected);
+  }
+
   @Test
   void unreadableLogMakesTheStoreReadOnly() throws IOException {
     runRounds(3);
@@ -275,8 +301,24 @@ class WriteAheadLogTest {
   }
 
   @Test
+  void fullDiskKeepsTheEntriesUntilThereIsSpace() throws IOException {
+    runRounds(3);
+    store.disk.unwritableSuffix = ".segment";
+    losePower(false);
+
+    for (int second = 0; second < 30; second++) {
+      assertThatThrownBy(store::getLog).isInstanceOf(StoreException.class);
+      store.advanceTime(1);
+    }
+    store.disk.unwritableSuffix = null;
+
+    assertAllRoundsStored();
+  }
+
+  @Test
   void segmentThatCannotBeRestoredCountsAsDamagedAfterATimeout() throws IOException {
     runRounds(3);
+    store.disk.writeError = "Input/output error";
     store.disk.unwritableSuffix = ".segment";
     losePower(false);
 

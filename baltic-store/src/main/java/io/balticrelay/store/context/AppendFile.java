@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
 
@@ -91,6 +92,9 @@ public final class AppendFile implements Closeable {
   /** Appends all of {@code bytes}, or none. */
   public void appendBytes(ByteBuffer bytes) throws IOException {
     requireUsableFile();
+    if (hasStaleTail && !isDerived) {
+      discardLaterEntries(bytes);
+    }
     if (size == 0 && !Files.exists(path)) {
       context.lock().requireIntactStore();
       entryVersion = context.entries().createFile(path);
@@ -124,6 +128,15 @@ public final class AppendFile implements Closeable {
     } catch (NoSuchFileException e) {
       syncFailure = e;
       throw e;
+    }
+  }
+
+  /** Damage or an older copy can leave this file shorter than the write-ahead log has seen it. */
+  private void discardLaterEntries(ByteBuffer appended) throws IOException {
+    Set<Long> fileIds = context.wal().findLongerFiles(path, size);
+    if (!fileIds.isEmpty()
+        && fileIds.contains(size == 0 ? appended.getLong(appended.position()) : readFileId())) {
+      context.wal().discardEntries();
     }
   }
 

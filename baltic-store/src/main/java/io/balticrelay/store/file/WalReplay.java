@@ -8,8 +8,10 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 
@@ -26,6 +28,9 @@ final class WalReplay {
   /** Guarded by this. */
   private final Map<String, List<WalEntry>> entriesByName = new TreeMap<>();
 
+  /** By name and file id, the end of all entries that the log's file may have. Guarded by this. */
+  private final Map<String, Map<Long, Long>> endPositions = new HashMap<>();
+
   WalReplay(Disk disk, StoreLock lock, SpaceReserve reserve) {
     this.disk = disk;
     this.lock = lock;
@@ -35,7 +40,24 @@ final class WalReplay {
   synchronized void addEntries(List<WalEntry> entries) {
     for (WalEntry entry : entries) {
       entriesByName.computeIfAbsent(entry.name(), unused -> new ArrayList<>()).add(entry);
+      endPositions
+          .computeIfAbsent(entry.name(), unused -> new HashMap<>())
+          .merge(entry.fileId(), entry.getEndPosition(), Math::max);
     }
+  }
+
+  /**
+   * Returns the ids of the files called {@code name} that have had an entry beyond {@code size}.
+   */
+  synchronized Set<Long> findLongerFiles(String name, long size) {
+    Map<Long, Long> ends = new HashMap<>(endPositions.getOrDefault(name, Map.of()));
+    ends.values().removeIf(end -> end <= size);
+    return ends.keySet();
+  }
+
+  /** Reports that the log's file is durably deleted. */
+  synchronized void clearEndPositions() {
+    endPositions.clear();
   }
 
   synchronized int getFileCount() {

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -73,6 +74,14 @@ public final class WriteAheadLog {
   private long nextFlushTick;
   private long nextCreationTick;
 
+  /** Held during a flush, so that no other one writes an entry after the file's deletion. */
+  private final Object flushLock = new Object();
+
+  /** Whether the file is that of an earlier process, to which no batch is added. */
+  private volatile boolean isInherited;
+
+  private volatile boolean isEndRequested;
+
   /** Guarded by this. */
   private boolean isClosed;
 
@@ -92,6 +101,7 @@ public final class WriteAheadLog {
     replay = new WalReplay(disk, lock, reserve);
     if (!Files.notExists(path)) {
       state = State.ENDING;
+      isInherited = true;
       try {
         replay.addEntries(file.readEntries());
       } catch (IOException e) {
@@ -112,6 +122,26 @@ public final class WriteAheadLog {
   public void restoreFiles(Path prefix) throws IOException {
     for (String name : lock.isReadOnly() ? List.<String>of() : listFiles(prefix)) {
       replay.replayFile(name, false);
+    }
+  }
+
+  /** Returns the ids of the files at {@code path} with entries beyond {@code size}. Thread-safe. */
+  public Set<Long> findLongerFiles(Path path, long size) {
+    return state == State.UNUSED ? Set.of() : replay.findLongerFiles(getName(path), size);
+  }
+
+  /**
+   * Flushes and deletes the log. It must precede an append to a file that has become shorter than
+   * its entries, which a replay would write over the new bytes. Thread-safe.
+   *
+   * @throws IOException if the log still exists. It then ends as soon as it can.
+   */
+  public void discardEntries() throws IOException {
+    synchronized (flushLock) {
+      if (!(isInherited && flushFiles() && deleteFile())) {
+        isEndRequested = true;
+        throw new IOException("the file '" + FILE_NAME + "' has yet to be flushed");
+      }
     }
   }
 
@@ -157,7 +187,8 @@ public final class WriteAheadLog {
     tickCount++;
     load = load * 3 / 4;
     if (state == State.ACTIVE
-        && (tickCount - lastRoundTick > IDLE_TICK_COUNT
+        && (isEndRequested
+            || tickCount - lastRoundTick > IDLE_TICK_COUNT
             || load < limits.minLoad / 4
             || tickCount - creationTick > MAX_AGE_TICK_COUNT)) {
       state = State.ENDING;
@@ -184,8 +215,10 @@ public final class WriteAheadLog {
       isFlushRunning = true;
       backgroundExecutor.accept(
           () -> {
-            boolean isFlushed = flushFiles() && (!isLast || deleteFile());
-            return () -> finishFlush(isFlushed, isLast);
+            synchronized (flushLock) {
+              boolean isFlushed = flushFiles() && (!isLast || deleteFile());
+              return () -> finishFlush(isFlushed, isLast);
+            }
           });
     }
   }
@@ -207,6 +240,9 @@ public final class WriteAheadLog {
       if (!isClosed) {
         lock.requireIntactStore();
         file.deleteFile();
+        replay.clearEndPositions();
+        isInherited = false;
+        isEndRequested = false;
       }
       return true;
     } catch (IOException e) {

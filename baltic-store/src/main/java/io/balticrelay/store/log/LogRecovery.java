@@ -67,7 +67,8 @@ final class LogRecovery {
   }
 
   /**
-   * Replays the write-ahead log into the files of {@code logDirectory}, unless that keeps failing.
+   * Replays the write-ahead log into the files of {@code logDirectory}, unless that keeps failing
+   * for another reason than a full disk.
    */
   static void restoreSegments(StoreContext context, Path logDirectory) throws IOException {
     // Each segment's name is a position, which starts with zeros.
@@ -76,7 +77,7 @@ final class LogRecovery {
     try {
       context.wal().restoreFiles(prefix);
     } catch (IOException e) {
-      if (!timeout.recordFailure(prefix)) {
+      if (Disk.isDiskFull(logDirectory, e) || !timeout.recordFailure(prefix)) {
         throw e;
       }
       context.wal().abandonFiles(prefix);
