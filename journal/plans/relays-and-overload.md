@@ -29,7 +29,7 @@ and the returns by overhead. `G` shares one relay between a phone without UDP an
 
 - **A sole follower without any directory reply** is never `caughtUp` (`IsolatedFollowerTest`). In that test it cannot tell its case from a hidden
   carrier. Either accept it as a limit, or flood the query over the membership when both directories are silent.
-- **The untraced waits** of journal/bugs are still untraced. The two fault seeds of the former `OpenFaultBugsTest` pass, which proves no fix.
+- **The [untraced waits](../measurements/untraced-failures.md)** are still untraced. The two fault seeds of the former `OpenFaultBugsTest` pass, which proves no fix.
 - A contact still also limits joins by count, and a slow device does not refuse optional links.
 - The uplink class and the NAT's limit gained nothing beyond the noise in one run each. The protocol module grew by about 430 lines here; if more seeds
   confirm that result, delete the class first.
@@ -38,4 +38,5 @@ and the returns by overhead. `G` shares one relay between a phone without UDP an
 ## Not run
 
 `morning` on real processes; packed `burst` and `slow-uplink`; a third seed of each workload; `field`, `hubs`, `faults` and `steady` after these changes;
-each change alone; and most of the 3,000 random fault seeds. `check_nat.py` and `dead_contact_data` passed on `c45ebdf1`, before the change for slow contacts.
+each change alone; and half of the 3,000 extended fault seeds. The 1,590 that ran passed: 500 from 71000000 and 700 from 72000000 on earlier builds,
+and 130 each from 73000000, 74000000 and 75000000 on `ccf4fd50`. `check_nat.py` and `dead_contact_data` pass on `ccf4fd50`.
