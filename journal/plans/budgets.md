@@ -10,21 +10,23 @@ Real processes on loopback, on a busy machine, by `scripts/benchmarks/measure_ph
 | --- | --- |
 | 500 MB a month on demand | 225 to 235 KB for a session of 60 s (3 sessions), so 202 to 211 MB at 30 sessions a day. Three pages are 150 KB of it. Always online, 530 to 690 bytes/s would be 1.4 to 1.8 GB, which misses the target. |
 | The newest page within 1 s | At most 64 ms. No shaped link was measured. |
-| Ten turnovers of 500 MB | Being measured with 100 MB. |
+| Ten turnovers of 500 MB | Run with 100 MB only. From the second turnover the directory averages 0.99 to 1.00 of the limits, but peaks at 1.07 to 1.12, **above the 10%**. The device stream, log of writes and reserve are about 6 MB of that, which should not grow with the limit. Starts take 0.42 to 0.46 s and catch-ups 0.38 to 0.75 s, without a trend. |
 | The metered phone's case | Passes: the phones downloaded 280 and 83 KB. The post took 35.6 s to save. |
-| 2,000 histories without a wrong answer | **Not met.** 291 of the 300 seeds from 3000000000000 pass. |
+| 2,000 histories without a wrong answer | **Not met.** 286 of the 300 seeds from 3000000000000 pass at f7feca9f. |
 | A recorded load with these options | Not run; the workload format has no such options. |
 
 ## Next steps
 1. Trace and fix the failing histories. Seeds change with the timing of any commit, so run 300 again (6 minutes on two threads).
-   - Five `false_pruned` (3000000000071, 202, 210, 274, 294). In 202 and 210 a cache reports a gap although its reader has had every message. Untraced.
-   - `duplicate` (158): a cache is restored from a backup, and a cursor of the replaced store lies below the floor. The reader gets `pruned`
+   The numbers below are added to 3000000000000.
+   - Nine have a `duplicate` (16, 74, 246) or `page_duplicate` (13, 56, 114, 142, 179, 254). The known cause is a post that is signed again after a
+     cache has dropped its tombstone, or that a peer's page has twice; I did not trace each seed. 142 also has `false_complete`, and 254 `page_order`.
+   - Four `false_pruned` (7, 71, 219, 285). In those that I read, a cache reports a gap although its reader has had every message. Untraced.
+   - `false_caught_up` (235), on a device without a limit, with `since`, wrong clocks and a migrated store. Peers were on demand; whether that matters is unknown.
+   - Seen only before the landing, and not fixed: `device_order` (69), under the same conditions as 235.
+   - Likewise a `duplicate` (158): a cache is restored from a backup, and a cursor of the replaced store lies below the floor. The reader gets `pruned`
      instead of `offset_mismatch`, and then repeats a message. A guess: the tombstone with that offset's prefix hash was dropped.
-   - `silent_pruning` (86), on a device without a limit: it loses its store, refetches the same own messages, and so an old cursor stays
-     valid. `FloorGaps` lets the recent first opening cover the pruned floors, so that reader is told nothing.
-   - `device_order` (69) and `false_caught_up` (235), on devices without a limit, with `since`, wrong clocks and migrated stores. Peers were
-     on demand in both. Whether that matters is unknown.
-   - The checker counts, and does not report, a cache's second delivery of a post that was signed again (8 in 300 seeds). The promises have no such exemption yet.
+   - Likewise `silent_pruning` (86), on a device without a limit: it loses its store, refetches the same own messages, and so an old cursor stays
+     valid. Probably `FloorGaps` lets the recent first opening cover the pruned floors, so that reader is told nothing.
 2. Item 1. Eviction added no kind of floor, but no class was merged. Extend `ProvisionalFloors` into one `FeedBounds` that takes over the floor logic
    of `RangeVerifier` and the `since` checks of `PreviewFetcher`, `MissingFeeds` and `DependencyEvidence`. Then delete `OfferFilter` and
    `FloorNegotiator.Host`. I estimate about 120 deleted lines, and not several hundred.

@@ -15,7 +15,12 @@ class OpenHistoryBugsTest {
   private static final Duration SEED_TIMEOUT = Duration.ofMinutes(2);
 
   @ParameterizedTest(name = "seed {0}: {1}")
-  @CsvSource({"1000000008149, held_back", "88400530, device_order", "88500372, device_order"})
+  @CsvSource({
+    "3000000000074, duplicate",
+    "1000000008149, held_back",
+    "88400530, device_order",
+    "88500372, device_order"
+  })
   @ExpectedFailure("a random history breaks a promise")
   void historyKeepsThePromises(long seed, String knownViolation) {
     assertNoViolation(seed, knownViolation);
