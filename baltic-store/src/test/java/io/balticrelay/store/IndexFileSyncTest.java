@@ -34,6 +34,22 @@ class IndexFileSyncTest {
     store.close();
   }
 
+  /** A recovery resumes after the checkpoint, and so would never notice a hole before it. */
+  @Test
+  void checkpointSyncsTheIndexFilesThatItCovers() throws IOException {
+    store = new TestStore(directory, SMALL_SEGMENT_BYTES);
+    store.appendSingly(feed);
+
+    store.store.getLog(TestStore.CHANNEL).getOpenLog().requestCheckpoint();
+    store.runTasks();
+
+    List<Path> indexFiles = TestStore.listFiles(store.directory, ".*\\.index");
+    assertThat(indexFiles).hasSizeGreaterThan(1);
+    for (Path file : indexFiles) {
+      assertThat(store.disk.syncedSizes).containsEntry(file, Files.size(file));
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {SMALL_SEGMENT_BYTES, LARGE_SEGMENT_BYTES})
   void keepsOffsetsAfterStartWithTruncatedSegment(int segmentBytes) throws IOException {

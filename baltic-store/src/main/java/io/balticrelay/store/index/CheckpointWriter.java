@@ -8,7 +8,9 @@ import io.balticrelay.store.row.Rows;
 import io.balticrelay.store.segment.SegmentDirectory;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -79,11 +81,26 @@ public final class CheckpointWriter {
           || floors.isStale(changes.floor.position())) {
         floors.writeCopies(changes.floor, checkpoint.feedRuns());
       }
+      syncIndexFiles(base.end().position(), changes.end.position());
       checkpoint.writeFile(context, directory.getPath().resolve(Checkpoint.FILE_NAME));
       return checkpoint;
     } catch (IOException e) {
       deleteUnusedFiles(base);
       throw e;
+    }
+  }
+
+  /** No recovery reads the entries before a checkpoint, so none would repair a power loss there. */
+  private void syncIndexFiles(long startPosition, long endPosition) {
+    for (long start = directory.findStartPosition(startPosition);
+        start < endPosition;
+        start = directory.findEndPosition(start)) {
+      try (FileChannel file =
+          context.disk().openFile(directory.getIndexPath(start), StandardOpenOption.WRITE)) {
+        file.force(false);
+      } catch (IOException expected) {
+        // The segment has the headers too, and a full disk may have left no index file.
+      }
     }
   }
 
