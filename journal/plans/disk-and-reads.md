@@ -15,8 +15,7 @@ Decisions: [the write-ahead log](../decisions/write-ahead-log.md), [checks after
 
 ## Next steps
 
-1. **A hole in an index file.** A power loss can zero an unsynced sector of `.index`. A recovery from a later checkpoint checks only the file's length. If the segment's
-   copy of that header is damaged too and the checkpoint is lost, offsets move. Sync the covered index files in `CheckpointWriter.writeFiles`, before the checkpoint.
+1. A checkpoint now syncs the index files that it covers, since a power loss could leave a hole that no recovery reads. A hole from before that change stays; the daily pass could rewrite it.
 2. **Saved posts.** The write-ahead log did not help: the median save stayed at 2.8 ms, and its p99 rose from about 8 to 10 ms. The cause of the lower rate is not isolated.
    Suspect the flushes, which come every 256 rounds and during which rounds sync each file; compare with `WriteAheadLog.Limits.DISABLED`, and with two alternating files.
    In the author's profile, verifying acknowledgements is 9%, the round's worker 12%, sequencing 11% and storing drafts 7%. `SaveTracker` splits 16 posts into up to four batches,
