@@ -9,6 +9,7 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [Attachments: state and next steps](plans/attachments.md)
 - [Plan: a phone's budgets](plans/budgets.md)
 - [Plan: CPU time of the data path](plans/data-path-cpu.md)
+- [The cost of the disk and of reads: state and next steps](plans/disk-and-reads.md)
 - [The download side of mass returns](plans/downloads.md)
 - [Idle channels: state and next steps](plans/idle-channels.md)
 - [Relays, contacts and overload: state and next steps](plans/relays-and-overload.md)
@@ -110,6 +111,7 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [BBR after the draft](decisions/standard-bbr.md)
 - [A store that does not age](decisions/store-index.md)
 - [The store's stalls and its CPU time](decisions/store-stalls-and-cpu.md)
+- [Streams read ahead, and ask the index for gaps](decisions/stream-reads.md)
 - [Streams report what they cannot deliver](decisions/streams-report-obstacles.md)
 - [Relays on demand, and punching symmetric NATs](decisions/symmetric-nats.md)
 - [One sync state, with a fixed barrier](decisions/sync-state-barrier.md)

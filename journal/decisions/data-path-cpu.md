@@ -2,6 +2,34 @@
 
 The aim was half the CPU time of a one-hour return and of a live message, and a quarter of an idle second's. **All three were missed.**
 
+## Result
+
+4dfb187f and 0ec466bf, which has everyone's changes, ran alternately three times on a 32-core AMD EPYC virtual machine. Each run had
+`measure_cpu.py --seed 11` on 12 cores, beside five `measure_post_rate.py` on four cores each. They shared one disk, and probably
+physical cores, so all figures are worse than on an idle machine.
+
+| Measure | 4dfb187f | 0ec466bf | Change |
+| --- | --- | --- | --- |
+| Return, mean of six phones, s | 7.01, 6.64, 6.53 | 6.14, 5.93, 5.75 | 12% less |
+| Live message on a phone, ms | 2.31, 2.25, 2.44 | 2.09, 1.97, 2.04 | 13% less |
+| On a laptop | 3.76, 3.65, 4.13 | 3.97, 3.73, 3.99 | None |
+| Idle second on a phone, ms | 5.4, 5.3, 5.5 | 6.5, 6.2, 6.9 | **20% more** |
+| RSS, MiB | 131, 132, 134 | 132, 132, 131 | None |
+
+The idle window starts 2 s after the last post. In local runs the compiler explained about half of its increase. I did not trace the rest.
+
+| Posts a second, channels | 4dfb187f: live p99, s | Unsaved | 0ec466bf: live p99, s | Unsaved or refused |
+| --- | --- | --- | --- | --- |
+| 1,000 in 50 | 12.5, 14.1, 14.6 | 780, 1,446, 1,889 | 6.7, 2.9, 4.6 | 1,669, 1,922, 1,471 |
+| 1,500 in 50 | 15.2, 13.5, 14.2 | 5,737, 6,089, 5,500 | 3.8, 4.1, 6.5 | 5,152, 5,187, 4,272 |
+| 200 in 500 | 10.4, 10.9, 10.4 | 174, 422, 168 | 6.2, 4.1, 1.2 | 0, 0, 0 |
+| 4,000 in 1 | 4.8, 2.8, 3.9 | 0, 0, 0 | 1.3, 0.9, 2.4 | 3,738, 1,520, 0 |
+| 6,000 in 1 | 12.1, 10.7, 10.4 | 3,902, 0, 0 | 1.5, 2.4, 1.9 | 17,394, 15,646, 12,487 |
+
+**Neither build sustained any of these rates here.** The single local run below, which sustained 1,000 in 50, is unconfirmed. 0ec466bf refuses
+posts while its event loop is late (`PostAdmission`), and the testbed's client does not repeat them. That lowers its latencies, and probably
+explains why it saved fewer posts in one channel.
+
 ## Method
 
 `measure_cpu.py` (six laptops and six phones on disk, behind emulated links) ran for two or three variants at the same time, on a 32-core

@@ -5,6 +5,12 @@ left as a patch. `DataPathCostTest` counts wake-ups, encodings, frames, reads an
 
 To compare builds, start `measure_cpu.py` for each at the same time, with different ports. Runs one after another differ by 10%.
 
+## First
+
+- An idle second costs 20% more than with 4dfb187f. Profile it in a window that starts a minute after the last post.
+- Find each sustained rate with one `measure_post_rate.py` at a time on an idle machine. Check whether `PostAdmission` refuses posts in one
+  channel that 4dfb187f would have saved.
+
 ## Next steps, largest first
 
 1. **Compiled code at the start.** Half of a return is the JVM's own work, so half the CPU time needs ahead-of-time compilation.
