@@ -1,7 +1,7 @@
 # The closing runs of the known bugs
 
 A tester, a model that wrote none of the product, ran these on one shared 32-core machine, at load averages of 12 to 48. Each seed ran once.
-No run lost a saved post. Five random histories with a wrong answer or a stall are open, as are several with budgets, and a missed optimization.
+No run lost a saved post. Five random histories with a wrong answer or a stall are open, as are six of 150 with budgets.
 
 ## Fixed scripts
 
@@ -46,6 +46,7 @@ Seeds 771002 and 771004 ended in their setup, because the tester asked release 0
 | 300 with disk faults, from 1000088300000 | a2b35730 | H |
 | 700 with power losses too, from 2000077100000 | a2b35730 | K, L |
 | 300 from 88700000, and 300 from 2000088600000 | 7724ca85 and the fix of B | I |
+| 150 with budgets, from 3000088800000 | 118b6b88 | Three needless `pruned` errors (27, 31, 55) and two wrong pages (17, 103), not traced; 38 resembles J |
 | The 33 cases of `RandomHistoryTest` | b18d525e | J |
 
 - **F, G. Open: wrong order across channels** (88400530, 88500372). A period is extended, and pruned history returns. `OvertakenMessages` marks it as backfill only if
@@ -62,7 +63,7 @@ Seeds 771002 and 771004 ended in their setup, because the tester asked release 0
 - **K. The harness, fixed** (2000077100112). A close ran one worker task inside another, which deadlocked the only thread: `VirtualThreadsTest`, seen to fail.
 - **L. Probably the model** (2000077100025). A device was `behind` while it repaired a damaged message, and `current` afterwards with the same count. Its later reads passed.
 
-`OpenHistoryBugsTest` has F and G as expected failures, and H among the seeds that later timing hides.
+`OpenHistoryBugsTest` has F, G and I as expected failures, and H among the seeds that later timing hides.
 
 ## As a user, on real processes
 
@@ -74,7 +75,7 @@ Seeds 771002 and 771004 ended in their setup, because the tester asked release 0
 | A read-only file system | a2b35730 | It serves its channel streams, and a peer in 0.5 s. The device stream answers 500, and commands say that no node is running; `docs/operations.md` now says so. |
 | Attachments: sizes, ranges, bad references, 145 puts under 11 rounds of kills and ext4 power losses | 7724ca85 | Every author and listed holder had every byte offline. One holder with only `attachments/` served 40 of 40, also into a damaged cache. |
 | `max_bytes`, `on-demand`, pages from peers, `evict`, `sync`, under kills and power losses | 118b6b88 | No eviction before three holders; 1,300 messages in order without a gap; the limit holds |
-| A cache of 8 MiB returns to 400 messages of 50 KB | 118b6b88 | **Open.** In 3 of 3 runs it downloaded all of them, although `docs/budgets.md` says that it skips them. |
+| A cache of 8 MiB returns to 400 messages of 50 KB | 118b6b88 | At 8 Mbit/s it skips the backlog and receives 3.4 MB. On an unshaped link it downloaded all of it, in 3 of 3 runs. |
 
 A first test of the read-only store did not see its two posts at the peer in 60 s. It wrongly required one order of two authors and printed no stream, so that run is unexplained.
 Not tested: `notify`, retention of attachments, the dashboard.

@@ -19,7 +19,8 @@ class OpenHistoryBugsTest {
     "3000000000074, duplicate",
     "1000000008149, held_back",
     "88400530, device_order",
-    "88500372, device_order"
+    "88500372, device_order",
+    "88700280, held_back"
   })
   @ExpectedFailure("a random history breaks a promise")
   void historyKeepsThePromises(long seed, String knownViolation) {
