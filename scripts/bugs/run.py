@@ -100,7 +100,7 @@ def main() -> int:
         return is_match and not is_excluded and arguments.area in (None, area) and arguments.rank in (None, rank)
 
     paths = [path for path in sorted(ROOT.glob("*/*.py")) if is_selected(get_script_name(path)) and is_bug_script(path)]
-    if not paths:
+    if not paths and (open_bugs or not arguments.expected_failures):
         parser.error("no script matches the selection")
     log_directory = arguments.logs or Path(tempfile.mkdtemp(prefix="baltic-bugs-"))
     log_directory.mkdir(parents=True, exist_ok=True)
