@@ -1,7 +1,7 @@
 # The closing runs of the known bugs
 
 A tester, a model that wrote none of the product, ran these on one shared 32-core machine, at load averages of 12 to 48. Each seed ran once.
-No run lost a saved post. Five random histories with a wrong answer or a stall are open, as are six of 150 with budgets.
+No run lost a saved post. Four random histories with a wrong answer or a stall are open, as are six of 150 with budgets.
 
 ## Fixed scripts
 
@@ -28,6 +28,7 @@ Each has eight nodes. `$FEAT`, `$BASE`, `$NET` and `$DISK` are those of [the ear
 | 771005 | a2b35730 | Upgraded from 1ca26f4, with the features that it has | 1,692 | 54,864 | 40 | 13 `repeat_reports_stored` (C) |
 | 771006 | 7724ca85 and the fix of B | `$FEAT`, `$BASE,$NET,$DISK` | 4,536 | 157,910 | 38 | 190 `unexpected_error` (D), 5 `stored_list` (E) |
 | 771007 | 62dd1649 | 60 posts/s, power losses, `--survivor` | 5,995 | 268,648 | 50 | None |
+| 771008 | 7e1a70d4 | `$FEAT`, `$BASE,$NET,$DISK` | 6,639 | 183,946 | 44 | 354 `offset_changed` (M), 1 `unexpected_error` (N) |
 
 Seeds 771002 and 771004 ended in their setup, because the tester asked release 0.1.0 for private channels and retention.
 
@@ -37,6 +38,8 @@ Seeds 771002 and 771004 ended in their setup, because the tester asked release 0
 - **C. A bug of release 0.1.0.** All precede the upgrade.
 - **D. The checker** did not know `unreadable`. The reader had been removed. The checker now accepts that code from a read by a device that is no member; this change has had no second reader.
 - **E. Understatements.** An unfollowed private channel's post is listed without its payload, as documented. After the truncation of a segment, its author listed saved posts as stored for some seconds.
+- **M. The injected fault.** All concern one channel of one node, whose directory had been deleted. Its reader got 410 `offset_mismatch`.
+- **N. Correct.** A removed member got `unreadable` 15 ms after the administrator had added it again.
 
 ## Random histories
 
@@ -47,6 +50,7 @@ Seeds 771002 and 771004 ended in their setup, because the tester asked release 0
 | 700 with power losses too, from 2000077100000 | a2b35730 | K, L |
 | 300 from 88700000, and 300 from 2000088600000 | 7724ca85 and the fix of B | I |
 | 150 with budgets, from 3000088800000 | 118b6b88 | Three needless `pruned` errors (27, 31, 55) and two wrong pages (17, 103), not traced; 38 resembles J |
+| 250 from 89000000, and 250 from 2000088900000 | 7e1a70d4 | None |
 | The 33 cases of `RandomHistoryTest` | b18d525e | J |
 
 - **F, G. Open: wrong order across channels** (88400530, 88500372). A period is extended, and pruned history returns. `OvertakenMessages` marks it as backfill only if
@@ -57,9 +61,9 @@ Seeds 771002 and 771004 ended in their setup, because the tester asked release 0
   Presumably the device's `state` was copied before the first process dismissed the downtime, and the channel's `state` after. A holding time could name the confirmation that it counts from.
 - **I. Open: a held device stream** (88700280). A restored author forks a feed whose other branch its peers have pruned. A device with an empty store stays `behind`
   by one message in that feed, and holds the author's post in another channel. This was read from the trace, and not confirmed in the code.
-- **J. Open: offsets move, and the reader is told** (2000000000002, which later commits pass by their timing). A power loss zeroed an unsynced sector of an `.index`.
+- **J. Fixed by a4a36360: offsets moved, and the reader was told** (2000000000002). A power loss zeroed an unsynced sector of an `.index`.
   Recovery resumed from a checkpoint and checked only that file's length. The segment's copy of the same header was damaged later, and the checkpoint was lost
-  later still, so the rebuild dropped 247 messages, which peers supplied again. The daily check could verify and rewrite the `.index`.
+  later still, so the rebuild dropped 247 messages, which peers supplied again. A checkpoint now syncs the index files that it covers. Seed 3000088800038 passes on 7e1a70d4.
 - **K. The harness, fixed** (2000077100112). A close ran one worker task inside another, which deadlocked the only thread: `VirtualThreadsTest`, seen to fail.
 - **L. Probably the model** (2000077100025). A device was `behind` while it repaired a damaged message, and `current` afterwards with the same count. Its later reads passed.
 

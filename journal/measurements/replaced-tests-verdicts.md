@@ -87,3 +87,11 @@ A model that wrote none of these changes compared each old and new version. It d
 | `Device.mayLackOriginal` of the histories | Every duplicate is a violation | On a device with a budget, the duplicate of a post that was signed again is only counted | Weaker: promise 3 has no such exemption, and 8 of 300 seeds need it. It belongs in the known issues. Judged from its author's description, and reported. |
 
 After this reading, their authors removed `Device.mayLackOriginal` and bounded all descriptors in `BirthdayPuncherTest`.
+
+| Test | Change | Verdict |
+|-|-|-|
+| `segmentThatCannotBeRestoredCountsAsDamagedAfterATimeout` | An I/O error replaces the full disk, for which a new test requires that nothing is lost | Stricter |
+| `stat_error_erases_outbox`, `revocation_splits_members` | Requires the read-only error; runs three revokers | Stricter |
+| `key_arrival_has_no_event` | An appointment lists the device, so that its key arrives later | As strict |
+| `joint_join_claims_caught_up` | One import | Equal |
+| `check_upgrade.py` | The common driver | The same assertions; its timeouts were not compared |
