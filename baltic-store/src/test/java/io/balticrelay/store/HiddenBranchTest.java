@@ -103,6 +103,18 @@ class HiddenBranchTest extends SmallStoreFixture {
     assertDelivered(5L, 1L, 2L, 100L, 3L, 4L);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deliversSideBranchWithoutTimestampsBelowFloor(boolean isFloorClosed) throws IOException {
+    appendAboveHiddenFloor();
+    store.appendSingly(feed.subList(0, isFloorClosed ? 4 : 2));
+
+    store.appendSingly(TestMessage.createChain(CAROL, null, 100, 2, 10));
+    reopenStore(true);
+
+    assertDelivered(5L, 100L, 101L);
+  }
+
   @Test
   void deliversLongerSideBranchBeforeLaterPostsOfShorterOne() {
     TestMessage main = TestMessage.createAt(CAROL, feed.get(0), 100, 10);

@@ -275,6 +275,9 @@ public final class FeedMatcher {
       int index,
       Branch.@Nullable Kind previousKind,
       Predicate<FeedFloor> isHiddenFloor) {
+    if (header.timestamps()[index] == 0 && previousKind != Branch.Kind.HIDDEN) {
+      return Branch.Kind.NORMAL; // No since excludes a message without a timestamp.
+    }
     Branch next =
         findNextFloor(
             header.firstSequence() + index, header.clocks()[index], header.timestamps()[index]);
