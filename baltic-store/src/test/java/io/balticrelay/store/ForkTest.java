@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.message.Dependency;
+import io.balticrelay.protocol.message.FeedPosition;
 import io.balticrelay.protocol.message.Hash;
 import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.protocol.message.MessageRange;
@@ -113,6 +114,21 @@ class ForkTest extends SmallStoreFixture {
         .containsExactly(2L, 3L, 1L);
     assertThat(reader.findOffset(BOB, 1, early.post().getTag())).isEqualTo(1);
     assertThat(reader.findNextOffset(BOB, 1)).isEqualTo(3);
+  }
+
+  @Test
+  void servesRepeatedPostToPeersOnlyAtItsEarliestCopy() {
+    TestMessage early = TestMessage.createAt(BOB, null, 7, 10);
+    TestMessage late = TestMessage.createAt(BOB, null, 7, 30);
+    TestMessage other = TestMessage.createAt(ALICE, null, 1, 20);
+    store.appendSingly(List.of(late, other, early));
+    assertThat(store.syncStore()).isNull();
+
+    List<FeedPosition> positions = new ArrayList<>();
+    store.getLog().findNewestMessages(null, 2, positions::addAll);
+    assertThat(store.syncStore()).isNull();
+
+    assertThat(positions).containsExactly(other.getPosition(), early.getPosition());
   }
 
   @Test

@@ -80,7 +80,7 @@ public final class HistoryReader {
     }
   }
 
-  /** Returns null if one of the messages is damaged. */
+  /** Omits a post's later copies, as {@link #readPage} does. Returns null after damage. */
   @Nullable List<FeedPosition> findNewestPositions(
       @Nullable ConversationPosition before, int maxCount) throws IOException {
     Set<FeedPosition> positions = new LinkedHashSet<>();
@@ -90,14 +90,15 @@ public final class HistoryReader {
         break;
       }
       for (OrderRow row : rows) {
-        Message message =
-            records.readMessage(
-                view.getExtent(row.author(), row.branch(), row.sequence()), row.sequence());
+        Extent extent = view.getExtent(row.author(), row.branch(), row.sequence());
+        Message message = records.readMessage(extent, row.sequence());
         if (message == null) {
           return null;
         }
-        positions.add(message.getPosition());
         next = row.toConversationPosition();
+        if (!hasEarlierCopy(message, extent, next)) {
+          positions.add(message.getPosition());
+        }
       }
     }
     return new ArrayList<>(positions);
