@@ -6,6 +6,7 @@ import io.balticrelay.protocol.budget.PeerPage;
 import io.balticrelay.protocol.channel.FetchPriority;
 import io.balticrelay.protocol.identity.DeviceClass;
 import io.balticrelay.protocol.message.ConversationPosition;
+import io.balticrelay.protocol.message.VerifiedRange;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -231,6 +232,27 @@ class BudgetTest extends RetentionFleet {
 
     assertThat(pagedIds).containsExactlyInAnyOrderElementsOf(postIds);
     assertThat(phone.getLog().getMessageCount()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void pageKeepsConsecutiveSequenceNumbersOnTheirOwnBranches(boolean extendsSibling) {
+    List<VerifiedRange> first = fleet.extendFeed(author.authenticator, null, 1, 10);
+    fleet.advanceTime(1_000);
+    List<VerifiedRange> sibling = fleet.extendFeed(author.authenticator, null, 1, 10);
+    fleet.advanceTime(1_000);
+    VerifiedRange parent = (extendsSibling ? sibling : first).get(0);
+    List<VerifiedRange> second = fleet.extendFeed(author.authenticator, parent, 1, 10);
+    List.of(first, sibling, second).forEach(ranges -> FakeFleet.storeRanges(laptops, ranges));
+    FakeDevice phone = addOnDemandPhone();
+    linkPhone(phone, laptops);
+
+    List<Long> pagedIds = new ArrayList<>();
+    fetchPage(phone, null, 100)
+        .ranges()
+        .forEach(range -> range.range().posts().forEach(post -> pagedIds.add(post.id())));
+
+    assertThat(pagedIds).hasSize(3).doesNotHaveDuplicates();
   }
 
   @Test
