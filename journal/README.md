@@ -457,6 +457,7 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [An interrupted fetch from an archive never resumed](bugs/retention/archive-interrupted-fetch.md)
 - [Behind channel holds other author](bugs/retention/behind-channel-holds-other-author.md)
 - [A branch was pruned before its merge](bugs/retention/branch-pruned-before-merge.md)
+- [Wrong answers in random histories with budgets](bugs/retention/budget-histories.md)
 - [counter_version_off_order](bugs/retention/counter-version-off-order.md)
 - [`covered_branch_follows_merge`](bugs/retention/covered-branch-follows-merge.md)
 - [damage_below_peers_floor_fills_disk](bugs/retention/damage-below-peers-floor-fills-disk.md)

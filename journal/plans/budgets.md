@@ -17,7 +17,7 @@ Real processes on loopback, on a busy machine, by `scripts/benchmarks/measure_ph
 
 ## Next steps
 1. Trace and fix the failing histories. Seeds change with the timing of any commit, so run 300 again (6 minutes on two threads).
-   The numbers below are added to 3000000000000.
+   The numbers below are added to 3000000000000. Seeds 56, 114, 235 and 254 are fixed; [the traces](../bugs/retention/budget-histories.md) have the state of the others.
    - Nine have a `duplicate` (16, 74, 246) or `page_duplicate` (13, 56, 114, 142, 179, 254). The known cause is a post that is signed again after a
      cache has dropped its tombstone, or that a peer's page has twice; I did not trace each seed. 142 also has `false_complete`, and 254 `page_order`.
    - Four `false_pruned` (7, 71, 219, 285). In those that I read, a cache reports a gap although its reader has had every message. Untraced.
