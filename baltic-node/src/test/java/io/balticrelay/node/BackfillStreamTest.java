@@ -4,6 +4,7 @@ import static io.balticrelay.node.TestDeployment.awaitResult;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,6 +21,7 @@ class BackfillStreamTest {
   private TestDeployment deployment;
   private LogFixture author;
   private Cursor lastCursor;
+  private List<String> channels = List.of("jobs", "chat");
 
   @BeforeEach
   void enrollDevice(@TempDir Path directory) throws IOException {
@@ -93,13 +95,121 @@ class BackfillStreamTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void skipsHistoryAfterPrunedSuccessor(boolean isCheckpointLost) throws Exception {
+    Cursor cursor = deliverSuccessor();
+    if (isCheckpointLost) {
+      Files.delete(getStreamFile("checkpoint"));
+    }
+
+    author.pruneMessages("jobs");
+    author.signWithFrontier("chat", 4);
+    author.storeMessages("chat");
+
+    assertThat(readStream(null, cursor, false)).containsExactly("PRUNED", "4");
+    assertThat(readStream(null, cursor, true)).containsExactly("1*", "2*", "4");
+  }
+
+  @Test
+  void skipsHistoryAfterSuccessorInUnfollowedChannel() throws Exception {
+    Cursor cursor = deliverSuccessor();
+    try (BalticNode node = startNode()) {
+      awaitResult(node.unfollowChannel("jobs"));
+    }
+    channels = List.of("chat");
+
+    author.signWithFrontier("chat", 4);
+    author.storeMessages("chat");
+
+    assertThat(readStream(null, cursor, false)).containsExactly("PRUNED", "4");
+    assertThat(readStream(null, cursor, true)).containsExactly("1*", "2*", "4");
+  }
+
+  /** The device stream of an earlier release lacks the file too. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void skipsHistoryAfterLossOfOvertakenFile(boolean isDamaged) throws Exception {
+    Cursor cursor = deliverSuccessor();
+    Files.deleteIfExists(getStreamFile("overtaken"));
+    if (isDamaged) {
+      Files.write(getStreamFile("overtaken"), new byte[] {1, 2, 3, 4, 5, 6});
+    }
+
+    author.signWithFrontier("chat", 4);
+    author.storeMessages("chat");
+
+    assertThat(readStream(null, cursor, false)).containsExactly("PRUNED", "4");
+  }
+
+  @Test
+  void deliversHistoryBeforeSuccessorInRebuiltOrder() throws Exception {
+    deliverSuccessor();
+    Files.write(getStreamFile("0000000000000000.order"), new byte[0]);
+
+    author.storeMessages("chat");
+
+    assertThat(readStream(null, Cursor.START, false)).containsExactly("1", "2", "3");
+  }
+
+  @Test
+  void deliversHistoryThatFollowsTheDeliveredMessage() throws Exception {
+    author.signWithFrontier("chat", 1);
+    author.signWithFrontier("jobs", 2);
+    author.signWithFrontier("chat", 3);
+    author.storePrunedFloor("chat", 1);
+    author.storeMessages("jobs");
+    assertThat(readStream(null, Cursor.START, false)).containsExactly("2");
+
+    author.storeMessages("chat");
+
+    assertThat(readStream(null, lastCursor, true)).containsExactly("1*", "3");
+  }
+
+  @Test
+  void skipsHistoryByTimestampAfterPrunedSuccessorWithoutFrontier() throws Exception {
+    author.signMessages("chat", 1);
+    author.signMessages("jobs", 2);
+    author.signWithoutDependencies("jobs", 3);
+    author.signMessages("chat", 4);
+    author.storePrunedFloor("chat", 1);
+    author.storePrunedFloor("jobs", 0);
+    author.storeLastRange("jobs");
+    assertThat(readStream(null, Cursor.START, false)).containsExactly("3");
+
+    author.pruneMessages("jobs");
+    author.storeMessages("chat");
+
+    assertThat(readStream(null, lastCursor, true)).containsExactly("1*", "4");
+  }
+
+  /** Delivers message 3 in "jobs" while 1 and 2 are below the pruned floor of "chat". */
+  private Cursor deliverSuccessor() throws Exception {
+    author.signWithFrontier("chat", 1);
+    author.signWithFrontier("chat", 2);
+    author.signWithFrontier("jobs", 3);
+    author.storePrunedFloor("chat", 1);
+    author.storeMessages("jobs");
+    assertThat(readStream(null, Cursor.START, false)).containsExactly("3");
+    return lastCursor;
+  }
+
+  private Path getStreamFile(String name) {
+    return deployment.getDataDirectory("device").resolve("store/device-stream").resolve(name);
+  }
+
+  private BalticNode startNode() throws IOException {
+    NodeBuilder builder = deployment.createBuilder("device").setOffline(true);
+    channels.forEach(builder::addChannel);
+    return deployment.startNode(builder);
+  }
+
   /** Reads the device stream if {@code channel} is null, and resumes after each error. */
   private List<String> readStream(String channel, Cursor cursor, boolean includesBackfill)
       throws IOException {
     List<String> items = new ArrayList<>();
     lastCursor = cursor;
-    NodeBuilder builder = deployment.createBuilder("device").setOffline(true);
-    try (BalticNode node = deployment.startNode(builder.addChannel("jobs").addChannel("chat"))) {
+    try (BalticNode node = startNode()) {
       for (int previousCount = -1; previousCount < items.size(); ) {
         previousCount = items.size();
         try (Subscription subscription =

@@ -133,17 +133,6 @@ public final class StreamMerger {
     return scanPositions.getOrDefault(channel, ScanPosition.START);
   }
 
-  /**
-   * Returns an offset of {@code channel} up to which no message of {@code author} is undelivered.
-   */
-  public long getDeliveredOffset(ChannelId channel, MemberId author) {
-    return getRuns(author).stream()
-        .filter(run -> run.channel.equals(channel))
-        .mapToLong(run -> run.afterOffset)
-        .min()
-        .orElse(getScanOffset(channel));
-  }
-
   /** Returns the number of messages that this instance has scanned. */
   public long getScannedCount() {
     return scannedCount;

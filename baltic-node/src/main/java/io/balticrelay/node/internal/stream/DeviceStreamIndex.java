@@ -26,8 +26,8 @@ import java.util.zip.CRC32;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The files of the device stream: its order, as fixed-size records in segments, and a checkpoint of
- * the merge. Records are numbered from 1. Not thread-safe.
+ * The files of the device stream: its order, as fixed-size records in segments, a checkpoint of the
+ * merge, and the state of {@link OvertakenMessages}. Records are numbered from 1. Not thread-safe.
  */
 public final class DeviceStreamIndex implements Closeable {
   static final int SEGMENT_RECORD_COUNT = 65_536;
@@ -310,16 +310,33 @@ public final class DeviceStreamIndex implements Closeable {
 
   /** Returns the checkpoint, or null if it is missing or damaged. */
   @Nullable WireReader readCheckpoint() throws IOException {
-    byte[] bytes = orderFiles.readFile(getCheckpointPath());
+    return readStateFile(getCheckpointPath());
+  }
+
+  /** Returns the state of {@link OvertakenMessages}, or null if it is missing or damaged. */
+  @Nullable WireReader readOvertakenFeeds() throws IOException {
+    return readStateFile(getOvertakenPath());
+  }
+
+  private @Nullable WireReader readStateFile(Path path) throws IOException {
+    byte[] bytes = orderFiles.readFile(path);
     return bytes.length > Integer.BYTES && hasValidChecksum(bytes, 0, bytes.length)
         ? new WireReader(ByteBuffer.wrap(bytes))
         : null;
   }
 
   void writeCheckpoint(Consumer<WireWriter> encoder) {
+    writeStateFile(getCheckpointPath(), encoder);
+  }
+
+  void writeOvertakenFeeds(Consumer<WireWriter> encoder) {
+    writeStateFile(getOvertakenPath(), encoder);
+  }
+
+  private static void writeStateFile(Path path, Consumer<WireWriter> encoder) {
     byte[] bytes = WireWriter.encodeValue(encoder.andThen(writer -> writer.writeInt(0)));
     writeChecksum(bytes, 0, bytes.length);
-    DurableFiles.replaceFile(getCheckpointPath(), bytes);
+    DurableFiles.replaceFile(path, bytes);
   }
 
   /** Durably empties the checkpoint. */
@@ -329,6 +346,10 @@ public final class DeviceStreamIndex implements Closeable {
 
   private Path getCheckpointPath() {
     return directory.resolve("checkpoint");
+  }
+
+  private Path getOvertakenPath() {
+    return directory.resolve("overtaken");
   }
 
   private Path getSegmentPath(long index) {

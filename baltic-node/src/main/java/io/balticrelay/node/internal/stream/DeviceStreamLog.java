@@ -12,6 +12,7 @@ import io.balticrelay.protocol.wire.WireReader;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -39,6 +40,7 @@ final class DeviceStreamLog {
   private final DeviceStreamIndex index;
   private final StoreStreams streams;
   private final OrderCompactor compactor;
+  private final OvertakenMessages overtakenMessages;
   private final Set<ChannelId> channelsWithOvertakenMessages = new HashSet<>();
   private final Random random;
   private StreamMerger merger;
@@ -63,6 +65,7 @@ final class DeviceStreamLog {
     this.index = new DeviceStreamIndex(directory, files);
     this.streams = streams;
     this.compactor = new OrderCompactor(index, streams, isCache);
+    this.overtakenMessages = new OvertakenMessages(index, streams);
     this.random = random;
     WireReader checkpoint = index.readCheckpoint();
     long floor = checkpoint == null ? 0 : checkpoint.readVarint();
@@ -89,6 +92,7 @@ final class DeviceStreamLog {
       resetOrder("its first records are missing");
     } else {
       replayRecords(recordCount);
+      overtakenMessages.loadBounds();
       try (DeviceStreamIndex unused = index) {
         appendEntries(merger.finishReplay());
       }
@@ -218,10 +222,10 @@ final class DeviceStreamLog {
 
   private void appendEntries(List<StreamEntry> entries) throws IOException {
     List<IndexRecord> records = new ArrayList<>();
-    OvertakenMessages overtaken = new OvertakenMessages(streams, merger, channels, entries);
+    BitSet overtakenIndexes = overtakenMessages.addEntries(entries);
     for (StreamEntry entry : entries) {
       int flags = 0;
-      if (overtaken.isOvertaken(records.size())) {
+      if (overtakenIndexes.get(records.size())) {
         flags =
             IndexRecord.OVERTAKEN_FLAG
                 | (channelsWithOvertakenMessages.add(entry.channel())
@@ -244,6 +248,7 @@ final class DeviceStreamLog {
     LoggerFactory.getLogger(BalticNode.class).warn("rebuilding the device stream: {}", cause);
     index.truncateRecords(0);
     compactor.resetUsage();
+    overtakenMessages.clearBounds();
     merger = new StreamMerger(streams);
     lastStreamHash = 0;
     writeCheckpoint();

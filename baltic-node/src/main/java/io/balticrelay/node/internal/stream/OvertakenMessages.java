@@ -1,114 +1,186 @@
 package io.balticrelay.node.internal.stream;
 
-import io.balticrelay.protocol.delivery.ChannelStreams;
+import io.balticrelay.node.internal.stream.DeviceStreamIndex.IndexRecord;
 import io.balticrelay.protocol.delivery.StreamEntry;
-import io.balticrelay.protocol.delivery.StreamMerger;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.Dependency;
 import io.balticrelay.protocol.message.HeaderExtension;
 import io.balticrelay.protocol.message.MessageHeader;
+import io.balticrelay.protocol.port.StoreException;
+import io.balticrelay.protocol.wire.WireReader;
+import io.balticrelay.protocol.wire.schema.DeliverySchema.OvertakenFeeds;
+import io.balticrelay.store.PrunedOffsetException;
 import io.balticrelay.store.record.Arrival;
 import io.balticrelay.store.record.StoredMessage;
+import java.io.IOException;
+import java.util.BitSet;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
 /**
- * Finds the messages of one step of the merge that are backfill only in the device stream: they
- * have {@link Arrival#RECOVERED}, and a successor in another channel was delivered before them.
+ * The durable record of how far the device stream has passed each feed below a floor. A message
+ * with {@link Arrival#RECOVERED} within that range is backfill in the device stream, whatever has
+ * become of its successor. Not thread-safe.
  */
 final class OvertakenMessages {
+  private final DeviceStreamIndex index;
   private final StoreStreams streams;
-  private final StreamMerger merger;
-  private final Set<ChannelId> channels;
-  private final List<StreamEntry> entries;
-  private final Map<Feed, Long> overtakenSequences = new HashMap<>();
+  private final Map<MemberId, Map<ChannelId, Bounds>> boundsByAuthor = new LinkedHashMap<>();
+  private boolean isDirty;
 
-  private record Feed(ChannelId channel, MemberId author) {}
+  /** The values of one {@link OvertakenFeeds.Feed}. */
+  private record Bounds(long overtakenSequence, long detachedTimestampMillis) {
+    static final Bounds NONE = new Bounds(0, 0);
+  }
 
-  /** Takes the {@code entries} that {@code merger} has just delivered. */
-  OvertakenMessages(
-      StoreStreams streams,
-      StreamMerger merger,
-      Set<ChannelId> channels,
-      List<StreamEntry> entries) {
+  OvertakenMessages(DeviceStreamIndex index, StoreStreams streams) {
+    this.index = index;
     this.streams = streams;
-    this.merger = merger;
-    this.channels = channels;
-    this.entries = entries;
   }
 
-  /** Takes ascending values of {@code index}. */
-  boolean isOvertaken(int index) {
-    StreamEntry entry = entries.get(index);
-    return !entry.isGap()
-        && streams.isRecovered(entry)
-        && entry.sequence()
-            <= overtakenSequences.computeIfAbsent(
-                new Feed(entry.channel(), entry.author()), unused -> findOvertakenSequence(index));
-  }
-
-  /** Returns how far the messages that precede the entry at {@code index} depend on its feed. */
-  private long findOvertakenSequence(int index) {
-    StreamEntry entry = entries.get(index);
-    long sequence = 0;
-    for (ChannelId channel : channels) {
-      long offset =
-          channel.equals(entry.channel()) || streams.getUnopenedChannels().contains(channel)
-              ? 0
-              : findLastDeliveredOffset(channel, index);
-      if (offset > 0) {
-        for (StoredMessage last : streams.getReader(channel).read(offset - 1, 1, 0)) {
-          sequence = Math.max(sequence, findDependencySequence(last, entry));
-        }
-      }
+  /** Reads the file, or rebuilds the bounds of an order that has none from the logs. */
+  void loadBounds() throws IOException {
+    clearBounds();
+    // The file of an empty order may be that of a discarded one.
+    WireReader reader = index.getRecordCount() == 0 ? null : index.readOvertakenFeeds();
+    if (reader == null) {
+      findLastRecords().values().forEach(this::addStoredMessage);
+      return;
     }
-    return sequence;
+    for (OvertakenFeeds.Feed feed : reader.readProto(OvertakenFeeds.parser()).getFeedsList()) {
+      raiseBounds(
+          new MemberId(feed.getAuthor()),
+          new ChannelId(feed.getChannel()),
+          feed.getOvertakenSequence(),
+          feed.getDetachedTimestampMillis());
+    }
+    isDirty = false;
   }
 
-  /** A header of an earlier release omits what its predecessors name, so its timestamp decides. */
-  private long findDependencySequence(StoredMessage message, StreamEntry entry) {
-    MessageHeader header = message.header();
-    if (header == null) {
-      return 0;
-    }
-    long sequence =
-        streams.getFrontier(message.author(), header).stream()
-            .filter(dependency -> dependency.channel().equals(entry.channel()))
-            .mapToLong(Dependency::sequence)
-            .max()
-            .orElse(0);
-    return sequence == 0
-            && !HeaderExtension.isFrontierComplete(header)
-            && header.timestampMillis() > entry.timestampMillis()
-        ? Long.MAX_VALUE
-        : sequence;
+  void clearBounds() {
+    boundsByAuthor.clear();
+    isDirty = true;
   }
 
   /**
-   * Returns the last offset of the author in {@code channel} before the entry at {@code index}, or
-   * 0.
+   * Durably adds the next {@code entries} of the order, and returns the indexes of the overtaken
+   * ones. It must precede their records, since retention can remove them before a replay.
    */
-  private long findLastDeliveredOffset(ChannelId channel, int index) {
-    MemberId author = entries.get(index).author();
-    long maxOffset = merger.getDeliveredOffset(channel, author);
-    for (StreamEntry later : entries.subList(index, entries.size())) {
-      if (!later.isGap() && later.channel().equals(channel) && later.author().equals(author)) {
-        maxOffset = Math.min(maxOffset, later.offset() - 1);
+  BitSet addEntries(List<StreamEntry> entries) {
+    BitSet overtakenIndexes = new BitSet();
+    Map<FeedKey, Long> lastSequences = new HashMap<>();
+    for (int entryIndex = 0; entryIndex < entries.size(); entryIndex++) {
+      StreamEntry entry = entries.get(entryIndex);
+      if (entry.isGap()) {
+        continue;
+      }
+      overtakenIndexes.set(entryIndex, streams.isRecovered(entry) && isWithinBounds(entry));
+      for (Dependency dependency : entry.dependencies()) {
+        long sequence = streams.getSkippedSequence(entry.author(), dependency);
+        if (sequence > 0 && !dependency.channel().equals(entry.channel())) {
+          raiseBounds(entry.author(), dependency.channel(), sequence, 0);
+        }
+      }
+      Long lastSequence =
+          lastSequences.put(new FeedKey(entry.channel(), entry.author()), entry.sequence());
+      if (entry.sequence() != (lastSequence == null ? 1 : lastSequence + 1)
+          && entry.sequence() > 1
+          && streams.followsFloor(entry)) {
+        raiseBounds(entry.author(), entry.channel(), 0, entry.timestampMillis());
       }
     }
-    long lastOffset = 0;
-    while (lastOffset < maxOffset) {
-      long middle = (lastOffset + maxOffset) >>> 1;
-      long next = streams.findNextOffset(channel, author, middle);
-      if (next == ChannelStreams.ABSENT || next > maxOffset) {
-        maxOffset = middle;
-      } else {
-        lastOffset = next;
+    if (isDirty && !entries.isEmpty()) {
+      writeBounds();
+    }
+    return overtakenIndexes;
+  }
+
+  /** A header of an earlier release omits what its predecessors name, so its timestamp decides. */
+  private boolean isWithinBounds(StreamEntry entry) {
+    return boundsByAuthor.getOrDefault(entry.author(), Map.of()).entrySet().stream()
+        .anyMatch(
+            feed ->
+                feed.getKey().equals(entry.channel())
+                    ? entry.sequence() <= feed.getValue().overtakenSequence()
+                    : entry.timestampMillis() < feed.getValue().detachedTimestampMillis());
+  }
+
+  private void raiseBounds(
+      MemberId author, ChannelId channel, long sequence, long timestampMillis) {
+    Bounds bounds =
+        boundsByAuthor.getOrDefault(author, Map.of()).getOrDefault(channel, Bounds.NONE);
+    Bounds raised =
+        new Bounds(
+            Math.max(bounds.overtakenSequence(), sequence),
+            Math.max(bounds.detachedTimestampMillis(), timestampMillis));
+    if (!raised.equals(bounds)) {
+      boundsByAuthor.computeIfAbsent(author, unused -> new LinkedHashMap<>()).put(channel, raised);
+      isDirty = true;
+    }
+  }
+
+  private void writeBounds() {
+    OvertakenFeeds.Builder feeds = OvertakenFeeds.newBuilder();
+    boundsByAuthor.forEach(
+        (author, boundsByChannel) ->
+            boundsByChannel.forEach(
+                (channel, bounds) ->
+                    feeds.addFeeds(
+                        OvertakenFeeds.Feed.newBuilder()
+                            .setAuthor(author.value())
+                            .setChannel(channel.value())
+                            .setOvertakenSequence(bounds.overtakenSequence())
+                            .setDetachedTimestampMillis(bounds.detachedTimestampMillis()))));
+    OvertakenFeeds message = feeds.build();
+    index.writeOvertakenFeeds(writer -> writer.writeProto(message));
+    isDirty = false;
+  }
+
+  private Map<FeedKey, IndexRecord> findLastRecords() throws IOException {
+    Map<FeedKey, IndexRecord> lastRecords = new LinkedHashMap<>();
+    int segmentCount = DeviceStreamIndex.SEGMENT_RECORD_COUNT;
+    for (long after = index.getFloor(); after < index.getRecordCount(); after += segmentCount) {
+      for (IndexRecord record : index.readRecords(after, segmentCount)) {
+        if (!record.isGap() && !record.isDropped()) {
+          lastRecords.put(new FeedKey(record.channel(), record.author()), record);
+        }
       }
     }
-    return lastOffset;
+    return lastRecords;
+  }
+
+  /** Adds every dependency in a followed channel, since the floors of that time are unknown. */
+  private void addStoredMessage(IndexRecord record) {
+    Set<ChannelId> channels = streams.getStepChannels();
+    for (StoredMessage message : tryReadMessage(record)) {
+      MessageHeader header = message.header();
+      if (header == null) {
+        continue;
+      }
+      for (Dependency dependency : streams.getFrontier(record.author(), header)) {
+        if (channels.contains(dependency.channel())
+            && !dependency.channel().equals(record.channel())) {
+          raiseBounds(record.author(), dependency.channel(), dependency.sequence(), 0);
+        }
+      }
+      if (!HeaderExtension.isFrontierComplete(header)) {
+        raiseBounds(record.author(), record.channel(), 0, header.timestampMillis());
+      }
+    }
+  }
+
+  /** Returns no message if it is pruned or unreadable, which must not stop the other channels. */
+  private List<StoredMessage> tryReadMessage(IndexRecord record) {
+    try {
+      return streams.getUnopenedChannels().contains(record.channel())
+          ? List.of()
+          : streams.getReader(record.channel()).read(record.offset() - 1, 1, 0);
+    } catch (PrunedOffsetException | StoreException e) {
+      return List.of();
+    }
   }
 }

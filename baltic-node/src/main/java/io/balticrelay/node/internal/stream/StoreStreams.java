@@ -47,6 +47,9 @@ public final class StoreStreams implements ChannelStreams {
   /** For each unchanged channel, the offset for which {@link #hasReadableFeed} was last false. */
   private final Map<ChannelId, Long> unreadableTailOffsets = new ConcurrentHashMap<>();
 
+  /** The highest sequence number of each feed that a lookup has skipped as below a floor. */
+  private final Map<FeedKey, Long> skippedSequences = new ConcurrentHashMap<>();
+
   private volatile Map<ChannelId, String> stepNames = Map.of();
 
   /**
@@ -82,6 +85,10 @@ public final class StoreStreams implements ChannelStreams {
       }
     }
     unopenedChannels = unopened;
+  }
+
+  Set<ChannelId> getStepChannels() {
+    return stepNames.keySet();
   }
 
   Set<ChannelId> getUnopenedChannels() {
@@ -370,6 +377,16 @@ public final class StoreStreams implements ChannelStreams {
     return findOffsets(author, dependency);
   }
 
+  /**
+   * Returns how far {@link #findDependency} has skipped {@code dependency} or its predecessors as
+   * below a floor, or 0. Unlike a new lookup, it is unaffected by history that has arrived since.
+   */
+  long getSkippedSequence(MemberId author, Dependency dependency) {
+    return Math.min(
+        dependency.sequence(),
+        skippedSequences.getOrDefault(new FeedKey(dependency.channel(), author), 0L));
+  }
+
   private List<Long> findOffsets(MemberId author, Dependency dependency) {
     String name = followedChannels.findName(dependency.channel());
     // It precedes the search, since a channel becomes current after its messages are readable.
@@ -396,6 +413,10 @@ public final class StoreStreams implements ChannelStreams {
               || floors.stream().allMatch(floor -> floor.reason() == FeedFloor.Reason.EXCLUDED))) {
         offset = ABSENT;
       }
+    }
+    if (offset == ChannelReader.BELOW_FLOOR) {
+      skippedSequences.merge(
+          new FeedKey(dependency.channel(), author), dependency.sequence(), Math::max);
     }
     long releaseSequence =
         offset == ABSENT ? releases.findRelease(author, dependency) : Releases.NONE;
