@@ -503,6 +503,7 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [A peer that pruned while it answered brought pruned messages back](bugs/retention/pruning-during-floor-answer.md)
 - [raised_floor_false_gap](bugs/retention/raised-floor-false-gap.md)
 - [A read error deleted `floor`](bugs/retention/read-error-deletes-floor.md)
+- [Recovered history follows a successor that is pruned or unfollowed](bugs/retention/recovered-history-follows-removed-successor.md)
 - [Following an open archive kept its comparisons](bugs/retention/refollow-retention-caught-up.md)
 - [`refollow_since_gap`](bugs/retention/refollow-since-gap.md)
 - [A refused follow left its since behind](bugs/retention/refused-follow-keeps-since.md)

@@ -12,11 +12,14 @@ import org.junit.jupiter.params.provider.MethodSource;
 class RandomHistoryTest {
   static LongStream listSeeds() {
     // In 12_172_091, a reader needs the floor of the message that replaces a released retry.
+    // In 88_400_530 and 88_500_372, pruned history returns after a successor in another channel.
     // The higher seeds have disk faults; journal/random-histories.md has their fixed bugs.
     return LongStream.concat(
         LongStream.rangeClosed(1, 24),
         LongStream.of(
             12_172_091,
+            88_400_530,
+            88_500_372,
             1_000_000_002_033L,
             1_000_000_002_141L,
             1_000_000_002_190L,
