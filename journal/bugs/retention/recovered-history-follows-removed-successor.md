@@ -27,3 +27,8 @@
 - The rebuild of the file cannot see a successor that is already pruned or unreadable.
 - A dependency that was passed because its channel was paused or unfollowed is no longer counted. Such history is delivered, with channel order only, as it is without a floor.
 - As before, the sequence number of a dependency on a draft is only a lower bound, so recovered messages above it are not marked.
+
+## Random histories
+
+With the former classes, 88500372 fails with `device_order`, and 88400530 already passes by its timing. Both pass with the fix, as do 100 seeds from 89200000
+and 80 with power losses from 2000089200000. A first run of 160 seeds from 89200000 reached its 230 s timeout without output.
