@@ -510,6 +510,7 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [`repair_disables_since`](bugs/retention/repair-disables-since.md)
 - [replica_empty_floor_order](bugs/retention/replica-empty-floor-order.md)
 - [A restart undid the sealing of a segment](bugs/retention/restart-forgets-segment-rollover.md)
+- [A restored clock counted downtime that preceded the messages](bugs/retention/restored-clock-prunes-new-messages.md)
 - [A retained false head kept a complete member from `caughtUp`](bugs/retention/retained-false-head.md)
 - [retention_cross_channel_gap](bugs/retention/retention-cross-channel-gap.md)
 - [retention_empty_log_gap](bugs/retention/retention-empty-log-gap.md)

@@ -15,8 +15,17 @@ import java.util.Set;
  * Measures lower bounds on elapsed time, across restarts. Uptime always counts. <i>Confirmed
  * time</i> also covers the time for which no process ran: it follows the wall clock while the
  * neighbors' clocks agree with that, and follows the uptime across a step that a process observes.
+ *
+ * <p>Within one <i>epoch</i>, the confirmed time has at most one origin on the wall clock. A clock
+ * from a backup lacks the later epochs, and may count time that they have excluded.
  */
 final class HoldingClock {
+  /** The epoch of a new store, and of all that earlier releases have stored. */
+  static final long INITIAL_EPOCH = 0;
+
+  /** A reading from before this many epochs counts by its uptime only. */
+  private static final int MAX_EPOCH_COUNT = 64;
+
   /** The largest difference between two wall clocks that agree. */
   private static final long TOLERANCE_MILLIS = 600_000;
 
@@ -42,6 +51,9 @@ final class HoldingClock {
   private final long previousWallTimeMillis;
 
   private final ClockSteps steps;
+
+  /** The epochs, oldest first. Each later one is identified by the wall time of its start. */
+  private final List<Long> epochs = new ArrayList<>();
 
   /** The wall time less the monotonic time, at the last check. */
   private long wallOffsetMillis;
@@ -82,7 +94,10 @@ final class HoldingClock {
         new StoredValue(context, "uptime", writer -> writer.writeVarint(getUptimeMillis()));
     storedUptime.readEntries(reader -> uptimeOffsetMillis += reader.readVarint());
     storedConfirmation = new StoredValue(context, "confirmed-time", this::writeConfirmation);
-    storedConfirmation.readEntries(this::readConfirmation);
+    storedConfirmation.readEntries(this::readEntry);
+    if (epochs.isEmpty()) {
+      epochs.add(INITIAL_EPOCH);
+    }
     steps = new ClockSteps(context);
     previousWallTimeMillis = originMillis + stoppedMillis + getUptimeMillis();
   }
@@ -101,6 +116,26 @@ final class HoldingClock {
   Reading getReading() {
     long uptimeMillis = getUptimeMillis();
     return new Reading(uptimeMillis, isConfirmed ? uptimeMillis + stoppedMillis : 0);
+  }
+
+  /**
+   * Returns the epoch to store with the readings so far, if they are outside the device's state.
+   */
+  long getEpoch() {
+    detectStep();
+    return epochs.get(epochs.size() - 1);
+  }
+
+  /** Returns whether confirmed times stored with {@code epoch} are comparable with this clock's. */
+  boolean hasEpoch(long epoch) {
+    return epochs.contains(epoch);
+  }
+
+  private void startEpoch() {
+    epochs.add(getWallTimeMillis());
+    if (epochs.size() > MAX_EPOCH_COUNT) {
+      epochs.remove(1); // INITIAL_EPOCH stays.
+    }
   }
 
   /** Returns the reading that a confirmation of the wall clock would give. It is no lower bound. */
@@ -126,6 +161,7 @@ final class HoldingClock {
     steps.flush();
     if (Math.abs(stepMillis) >= MIN_STEP_MILLIS && hasOrigin) {
       hasOrigin = false;
+      startEpoch();
       storedConfirmation.markDirty();
     }
     storedConfirmation.flush();
@@ -168,8 +204,9 @@ final class HoldingClock {
         // A clock that has gone back would later add the same time again.
         isConfirmed = wallLeadMillis - originMillis >= stoppedMillis - TOLERANCE_MILLIS;
         stoppedMillis = Math.max(stoppedMillis, wallLeadMillis - originMillis);
-      } else {
+      } else if (!isConfirmed || !hasOrigin) {
         isConfirmed = true;
+        startEpoch();
       }
       if (isConfirmed) {
         hasOrigin = true;
@@ -209,7 +246,13 @@ final class HoldingClock {
     return false;
   }
 
-  private void readConfirmation(WireReader reader) {
+  /** Reads the confirmation, where earlier releases end, or one of the epochs that follow it. */
+  private void readEntry(WireReader reader) {
+    if (!epochs.isEmpty()) {
+      epochs.add(reader.readLong());
+      return;
+    }
+    epochs.add(INITIAL_EPOCH);
     stoppedMillis = reader.readVarint();
     originMillis = reader.readLong();
     hasOrigin = reader.readBoolean();
@@ -219,6 +262,7 @@ final class HoldingClock {
     writer.writeVarint(stoppedMillis);
     writer.writeLong(originMillis);
     writer.writeBoolean(hasOrigin);
+    epochs.subList(1, epochs.size()).forEach(writer::writeLong);
   }
 
   private long getWallTimeMillis() {

@@ -8,11 +8,13 @@ import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
  * Since when a device has held each prefix of one log. It is stored beside that log, which can lose
  * records and reuse their positions, so a checkpoint counts only for the messages that it hashes.
+ * The clock is stored in another file, so a confirmed time counts only if the clock has its epoch.
  */
 public final class HoldingTimes {
   private static final String STATE_KEY = "holding-times";
@@ -64,12 +66,20 @@ public final class HoldingTimes {
     WireReader reader = new WireReader(buffer);
     List<Checkpoint> stored = reader.readList(bytes.length, Checkpoint::readFrom);
     boolean hasHashes = buffer.hasRemaining();
+    int[] hashes = new int[hasHashes ? stored.size() : 0];
+    Arrays.setAll(hashes, unused -> reader.readInt());
+    boolean isComparable =
+        clock.hasEpoch(buffer.hasRemaining() ? reader.readLong() : HoldingClock.INITIAL_EPOCH);
     try {
-      for (Checkpoint checkpoint : stored) {
-        long position = checkpoint.position();
+      for (int index = 0; index < stored.size(); index++) {
+        long position = stored.get(index).position();
+        HoldingClock.Reading time = stored.get(index).time();
         if (position <= endPosition) {
-          int hash = hasHashes ? reader.readInt() : hashMessagesBefore(position);
-          checkpoints.add(new Checkpoint(position, checkpoint.time(), hash));
+          checkpoints.add(
+              new Checkpoint(
+                  position,
+                  isComparable ? time : new HoldingClock.Reading(time.uptimeMillis(), 0),
+                  hasHashes ? hashes[index] : hashMessagesBefore(position)));
         }
       }
       if (!hasHashes && checkpoints.size() < stored.size()) {
@@ -177,10 +187,12 @@ public final class HoldingTimes {
   }
 
   private byte[] encodeCheckpoints() {
+    long epoch = clock.getEpoch();
     return WireWriter.encodeValue(
         writer -> {
           writer.writeList(checkpoints, Checkpoint::writeTo);
           checkpoints.forEach(checkpoint -> writer.writeInt(checkpoint.messageHash()));
+          writer.writeLong(epoch);
         });
   }
 

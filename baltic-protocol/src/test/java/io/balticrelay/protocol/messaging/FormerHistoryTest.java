@@ -44,7 +44,8 @@ class FormerHistoryTest extends RetentionFleet {
     if (isFromEarlierRelease) {
       byte[] value = state.readValue("holding-times");
       state.writeValue(
-          "holding-times", Arrays.copyOf(value, value.length - value[0] * Integer.BYTES));
+          "holding-times",
+          Arrays.copyOf(value, value.length - value[0] * Integer.BYTES - Long.BYTES));
     }
     holder.store.deleteLog(CHANNEL);
 

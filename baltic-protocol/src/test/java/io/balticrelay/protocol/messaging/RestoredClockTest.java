@@ -1,0 +1,96 @@
+package io.balticrelay.protocol.messaging;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.balticrelay.protocol.port.StateStore;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A backup of a running store can have an older device state than channel state. */
+class RestoredClockTest extends RetentionFleet {
+  private final FakeDevice holder = laptops.get(3);
+  private final List<FakeDevice> witnesses = laptops.subList(0, 3);
+
+  @BeforeEach
+  void enableRetention() {
+    setRetention(1, 7);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsMessagesStoredAfterUncountedTime(boolean isHolderStopped) {
+    Map<String, byte[]> backupState = Map.copyOf(holder.store.states);
+    fleet.wallClockOffsetMillis += 10 * DAY_MILLIS;
+    // Either the witnesses observe a shared step, or the holder observes a suspension.
+    restartDevices(isHolderStopped ? List.of(holder) : witnesses);
+    List<Long> expectedIds = postMessages(3);
+
+    holder.store.states.clear();
+    holder.store.states.putAll(backupState);
+    witnesses.forEach(witness -> witness.store.states.remove("clock-steps"));
+    restartDevices(laptops);
+    assertThat(holder.getLog().getPostIds()).isEqualTo(expectedIds);
+
+    // The restored clock starts epochs of its own, and counts later downtime.
+    holder.wallClockOffsetMillis += 60_000;
+    skipMillis(3_600_000);
+    skipDowntime(6);
+    assertThat(holder.getLog().getPostIds()).isEqualTo(expectedIds);
+    skipDowntime(2);
+    assertThat(holder.getLog().getPostIds()).isEmpty();
+  }
+
+  @Test
+  void countsDowntimeForHoldingTimesOfEarlierEpoch() {
+    postMessages(3);
+    StateStore state = holder.store.getChannelState(CHANNEL);
+    byte[] earlierTimes = state.readValue("holding-times");
+    holder.wallClockOffsetMillis += 60_000;
+    skipMillis(3_600_000);
+    state.writeValue("holding-times", earlierTimes);
+
+    skipDowntime(8);
+
+    assertThat(holder.getLog().getPostIds()).isEmpty();
+  }
+
+  @Test
+  void countsDowntimeInStoreWithoutEpochs() {
+    postMessages(3);
+    // Each value has one epoch here, at its end.
+    StateStore state = holder.store.getChannelState(CHANNEL);
+    state.writeValue("holding-times", removeEpoch(state.readValue("holding-times")));
+    holder.store.states.compute("confirmed-time", (key, value) -> removeEpoch(value));
+
+    skipDowntime(6);
+    assertThat(holder.getLog().getPostIds()).hasSize(3);
+    skipDowntime(2);
+    assertThat(holder.getLog().getPostIds()).isEmpty();
+  }
+
+  private static byte[] removeEpoch(byte[] value) {
+    return Arrays.copyOf(value, value.length - Long.BYTES);
+  }
+
+  private void skipDowntime(int dayCount) {
+    fleet.wallClockOffsetMillis += dayCount * DAY_MILLIS;
+    restartDevices(laptops);
+  }
+
+  private void restartDevices(List<FakeDevice> devices) {
+    for (FakeDevice device : devices) {
+      device.restartProcess();
+      device.service.followChannel(CHANNEL);
+    }
+    laptops.forEach(FakeDevice::disconnect);
+    for (int index = 1; index < laptops.size(); index++) {
+      fleet.linkToAll(laptops.get(index), laptops.subList(0, index));
+    }
+    fleet.advanceTime(60_000);
+  }
+}
