@@ -3,11 +3,13 @@ package io.balticrelay.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.balticrelay.store.index.Checkpoint;
+import io.balticrelay.store.log.DiskChannelLog;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -15,7 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A power loss changes no offset once the store has found a segment damaged or unreadable. */
+/** A power loss changes no offset that a checkpoint covers, or of a segment with known damage. */
 class IndexFileSyncTest {
   private static final int MESSAGE_COUNT = 20;
   private static final int SMALL_SEGMENT_BYTES = 2000;
@@ -116,6 +118,62 @@ class IndexFileSyncTest {
     store.disk.unsyncableDirectory = store.getLogDirectory();
     store.openStore();
 
+    assertOffsetsUnchanged();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {SMALL_SEGMENT_BYTES, LARGE_SEGMENT_BYTES})
+  void keepsOffsetsAfterPowerLossBelowCheckpoint(int segmentBytes) throws IOException {
+    createLog(segmentBytes);
+    store.openStore();
+    writeCheckpoint();
+
+    zeroUnsyncedIndexBytes();
+
+    assertOffsetsSurviveSegmentLoss();
+  }
+
+  @Test
+  void keepsOffsetsAfterPowerLossInIndexFileCompletedBelowCheckpoint() throws IOException {
+    createLog(LARGE_SEGMENT_BYTES);
+    store.openStore();
+    writeCheckpoint();
+    Path index = store.listSegments().getIndexPath(0);
+    truncateFile(index, 0);
+    store.disk.syncedSizes.remove(index);
+    store.openStore();
+    assertOffsetsUnchanged();
+    store.close();
+
+    zeroUnsyncedIndexBytes();
+
+    assertOffsetsSurviveSegmentLoss();
+  }
+
+  /** Leaves a closed store whose checkpoint covers all messages. */
+  private void writeCheckpoint() throws IOException {
+    ((DiskChannelLog) store.getLog()).getOpenLog().requestCheckpoint();
+    store.runTasks();
+    store.close();
+    assertThat(store.getLogDirectory().resolve(Checkpoint.FILE_NAME)).exists();
+  }
+
+  /** Simulates a power loss that keeps the sizes of the index files, but no unsynced byte. */
+  private void zeroUnsyncedIndexBytes() throws IOException {
+    for (Path index : TestStore.listFiles(store.directory, ".*\\.index")) {
+      byte[] bytes = Files.readAllBytes(index);
+      int syncedBytes = store.disk.syncedSizes.getOrDefault(index, 0L).intValue();
+      Arrays.fill(bytes, syncedBytes, bytes.length, (byte) 0);
+      Files.write(index, bytes);
+    }
+  }
+
+  /** Starts from the checkpoint, and then rebuilds without it and the first segment's headers. */
+  private void assertOffsetsSurviveSegmentLoss() throws IOException {
+    store.openStore();
+    assertOffsetsUnchanged();
+    Files.write(segment, new byte[(int) Files.size(segment)]);
+    store.rebuildIndex();
     assertOffsetsUnchanged();
   }
 

@@ -8,9 +8,7 @@ import io.balticrelay.store.row.Rows;
 import io.balticrelay.store.segment.SegmentDirectory;
 import java.io.IOException;
 import java.io.InterruptedIOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -95,12 +93,7 @@ public final class CheckpointWriter {
     for (long start = directory.findStartPosition(startPosition);
         start < endPosition;
         start = directory.findEndPosition(start)) {
-      try (FileChannel file =
-          context.disk().openFile(directory.getIndexPath(start), StandardOpenOption.WRITE)) {
-        file.force(false);
-      } catch (IOException expected) {
-        // The segment has the headers too, and a full disk may have left no index file.
-      }
+      directory.syncIndexFile(context, start);
     }
   }
 

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A log's last segment and its index file. A record enters the index file only when it is durable,
  * so an indexed record that fails its checksum is damaged, never torn. Recovery rebuilds the index
- * file's missing end from the segment, so its rare syncs only bound the duration of a restart.
+ * file's missing end from the segment, but reads no entry that a checkpoint covers. Those must be
+ * synced: by the checkpoint's writer, or here if they are written after it.
  *
  * <p>A new segment takes records before its predecessor is synced. Its first sync syncs that first.
  */
@@ -30,6 +31,9 @@ public final class ActiveSegment implements Closeable {
 
   /** The size of the records at the last sync of the index file. Guarded by this. */
   private long sizeAtIndexSync;
+
+  /** Whether a checkpoint may already cover an unwritten entry. Guarded by this. */
+  private boolean hasDelayedEntries;
 
   private long headerBytes;
 
@@ -58,6 +62,7 @@ public final class ActiveSegment implements Closeable {
     }
     sizeAtIndexSync = size;
     unwrittenEntries.addAll(unindexedRecords);
+    hasDelayedEntries = !unindexedRecords.isEmpty();
   }
 
   /** Returns the next segment. This one takes no further record. */
@@ -128,7 +133,7 @@ public final class ActiveSegment implements Closeable {
       for (int removedCount = 0; removedCount < entryCount; removedCount++) {
         unwrittenEntries.remove();
       }
-      if (targetSize - sizeAtIndexSync >= MAX_RESCANNED_BYTES) {
+      if (hasDelayedEntries || targetSize - sizeAtIndexSync >= MAX_RESCANNED_BYTES) {
         syncIndex(targetSize);
       }
     }
@@ -156,6 +161,7 @@ public final class ActiveSegment implements Closeable {
 
   private void syncIndex(long indexedBytes) {
     sizeAtIndexSync = indexedBytes;
+    hasDelayedEntries = false;
     try {
       index.syncPrefix(index.getSize());
     } catch (IOException expected) {
@@ -169,6 +175,7 @@ public final class ActiveSegment implements Closeable {
       index.appendBytes(entries);
       return true;
     } catch (IOException e) {
+      hasDelayedEntries = true;
       return false;
     }
   }

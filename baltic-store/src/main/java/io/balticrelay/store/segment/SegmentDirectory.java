@@ -214,7 +214,7 @@ public final class SegmentDirectory {
   }
 
   /**
-   * Syncs the index file of a damaged or unreadable segment. It may have the only copy of the
+   * Syncs the index file of a segment. After damage to the segment it has the only copy of the
    * headers, which determine the offsets of all later messages.
    */
   public void syncIndexFile(StoreContext context, long startPosition) {
@@ -224,7 +224,7 @@ public final class SegmentDirectory {
       file.force(false);
       context.disk().syncDirectory(path);
     } catch (IOException expected) {
-      // The log must still be served. The next check that finds the damage tries again.
+      // The log must still be served. The next check that finds damage tries again.
     }
   }
 
