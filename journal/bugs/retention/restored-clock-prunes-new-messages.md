@@ -9,7 +9,8 @@ The directed test confirms this for both ways of excluding time.
 
 **Fix.** The clock starts an epoch whenever it loses its origin on the wall clock or sets a new one, and stores its epochs in the same value as that origin.
 Holding times are stored with the current epoch. If the clock lacks that epoch, their confirmed times are unknown, and the existing rule assigns
-the latest possible ones. Values of earlier releases have no epoch, and count as before.
+the latest possible ones. Values of earlier releases have no epoch, and get the same treatment. The first fix let them count as before, which left
+the backups of those releases exposed: nothing in such a backup shows whether its two files agree.
 
 | Option, by reasoning only | Why not |
 | --- | --- |
@@ -17,12 +18,12 @@ the latest possible ones. Values of earlier releases have no epoch, and count as
 | An epoch counter | The restored clock reaches the same number with another origin. |
 | Move the holding times into the device's `state` | It needs a migration, and puts hourly writes of every channel into one file. |
 
-**Cost.** 8 bytes per channel and up to 504 per device. The clock keeps 64 epochs, and a suspension uses two. Each run stores the holding times of open
+**Cost.** 8 bytes per channel and up to 512 per device. The clock keeps 64 epochs, and a suspension uses two. Each run stores the holding times of open
 channels and of archives with a policy again, so only other archives can outlast their epoch. That delays a later pruning.
+After an upgrade, the messages already stored count only their uptime so far, and so stay up to one period longer.
 
 **Not changed.** The holding records of attachments are in the same file as the clock, so one copy has both from one moment.
-A backup that an earlier release made has no epochs, and can still show the fault.
 
-**Tests.** `RestoredClockTest.keepsMessagesStoredAfterUncountedTime` failed in both cases before the fix. Two more tests check that downtime still counts for
-an earlier epoch and for values without one. `FormerHistoryTest` now removes the epoch too when it builds a value of an earlier release; its assertions are unchanged.
+**Tests.** `RestoredClockTest.keepsMessagesStoredAfterUncountedTime` failed in all four cases before their fixes. Two more tests check that downtime still counts for
+an earlier epoch, and for values without one from the first confirmation on. `FormerHistoryTest` now removes the epoch too when it builds a value of an earlier release; its assertions are unchanged.
 The seed was not run again: later timing already hid the fault.

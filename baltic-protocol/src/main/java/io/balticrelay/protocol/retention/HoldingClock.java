@@ -20,9 +20,6 @@ import java.util.Set;
  * from a backup lacks the later epochs, and may count time that they have excluded.
  */
 final class HoldingClock {
-  /** The epoch of a new store, and of all that earlier releases have stored. */
-  static final long INITIAL_EPOCH = 0;
-
   /** A reading from before this many epochs counts by its uptime only. */
   private static final int MAX_EPOCH_COUNT = 64;
 
@@ -52,7 +49,7 @@ final class HoldingClock {
 
   private final ClockSteps steps;
 
-  /** The epochs, oldest first. Each later one is identified by the wall time of its start. */
+  /** The epochs, oldest first. Each is identified by the wall time of its start. */
   private final List<Long> epochs = new ArrayList<>();
 
   /** The wall time less the monotonic time, at the last check. */
@@ -94,9 +91,9 @@ final class HoldingClock {
         new StoredValue(context, "uptime", writer -> writer.writeVarint(getUptimeMillis()));
     storedUptime.readEntries(reader -> uptimeOffsetMillis += reader.readVarint());
     storedConfirmation = new StoredValue(context, "confirmed-time", this::writeConfirmation);
-    storedConfirmation.readEntries(this::readEntry);
+    storedConfirmation.readEntries(this::readConfirmation);
     if (epochs.isEmpty()) {
-      epochs.add(INITIAL_EPOCH);
+      startEpoch();
     }
     steps = new ClockSteps(context);
     previousWallTimeMillis = originMillis + stoppedMillis + getUptimeMillis();
@@ -134,7 +131,7 @@ final class HoldingClock {
   private void startEpoch() {
     epochs.add(getWallTimeMillis());
     if (epochs.size() > MAX_EPOCH_COUNT) {
-      epochs.remove(1); // INITIAL_EPOCH stays.
+      epochs.remove(0);
     }
   }
 
@@ -246,23 +243,21 @@ final class HoldingClock {
     return false;
   }
 
-  /** Reads the confirmation, where earlier releases end, or one of the epochs that follow it. */
-  private void readEntry(WireReader reader) {
-    if (!epochs.isEmpty()) {
-      epochs.add(reader.readLong());
-      return;
-    }
-    epochs.add(INITIAL_EPOCH);
+  /** The values of earlier releases end before the epochs. */
+  private void readConfirmation(WireReader reader) {
     stoppedMillis = reader.readVarint();
     originMillis = reader.readLong();
     hasOrigin = reader.readBoolean();
+    while (reader.hasRemaining()) {
+      epochs.add(reader.readLong());
+    }
   }
 
   private void writeConfirmation(WireWriter writer) {
     writer.writeVarint(stoppedMillis);
     writer.writeLong(originMillis);
     writer.writeBoolean(hasOrigin);
-    epochs.subList(1, epochs.size()).forEach(writer::writeLong);
+    epochs.forEach(writer::writeLong);
   }
 
   private long getWallTimeMillis() {

@@ -62,14 +62,13 @@ public final class HoldingTimes {
   }
 
   private void readCheckpoints(byte[] bytes, long endPosition) {
-    ByteBuffer buffer = ByteBuffer.wrap(bytes);
-    WireReader reader = new WireReader(buffer);
+    WireReader reader = new WireReader(ByteBuffer.wrap(bytes));
     List<Checkpoint> stored = reader.readList(bytes.length, Checkpoint::readFrom);
-    boolean hasHashes = buffer.hasRemaining();
+    boolean hasHashes = reader.hasRemaining();
     int[] hashes = new int[hasHashes ? stored.size() : 0];
     Arrays.setAll(hashes, unused -> reader.readInt());
-    boolean isComparable =
-        clock.hasEpoch(buffer.hasRemaining() ? reader.readLong() : HoldingClock.INITIAL_EPOCH);
+    // An earlier release stored no epoch, and its backup may pair these times with an older clock.
+    boolean isComparable = reader.hasRemaining() && clock.hasEpoch(reader.readLong());
     try {
       for (int index = 0; index < stored.size(); index++) {
         long position = stored.get(index).position();

@@ -107,6 +107,10 @@ public final class WireReader {
     return decodeEnum(index, values, values[0]);
   }
 
+  public boolean hasRemaining() {
+    return source.hasRemaining();
+  }
+
   public int getPosition() {
     return source.position();
   }

@@ -3,13 +3,15 @@ package io.balticrelay.protocol.messaging;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.balticrelay.protocol.port.StateStore;
+import io.balticrelay.protocol.wire.WireReader;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A backup of a running store can have an older device state than channel state. */
 class RestoredClockTest extends RetentionFleet {
@@ -22,8 +24,9 @@ class RestoredClockTest extends RetentionFleet {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void keepsMessagesStoredAfterUncountedTime(boolean isHolderStopped) {
+  @CsvSource({"false, false", "true, false", "false, true", "true, true"})
+  void keepsMessagesStoredAfterUncountedTime(
+      boolean isHolderStopped, boolean isFromEarlierRelease) {
     Map<String, byte[]> backupState = Map.copyOf(holder.store.states);
     fleet.wallClockOffsetMillis += 10 * DAY_MILLIS;
     // Either the witnesses observe a shared step, or the holder observes a suspension.
@@ -32,6 +35,9 @@ class RestoredClockTest extends RetentionFleet {
 
     holder.store.states.clear();
     holder.store.states.putAll(backupState);
+    if (isFromEarlierRelease) {
+      removeEpochs();
+    }
     witnesses.forEach(witness -> witness.store.states.remove("clock-steps"));
     restartDevices(laptops);
     assertThat(holder.getLog().getPostIds()).isEqualTo(expectedIds);
@@ -60,21 +66,29 @@ class RestoredClockTest extends RetentionFleet {
   }
 
   @Test
-  void countsDowntimeInStoreWithoutEpochs() {
+  void countsDowntimeFromTheFirstConfirmationInStoreWithoutEpochs() {
     postMessages(3);
-    // Each value has one epoch here, at its end.
-    StateStore state = holder.store.getChannelState(CHANNEL);
-    state.writeValue("holding-times", removeEpoch(state.readValue("holding-times")));
-    holder.store.states.compute("confirmed-time", (key, value) -> removeEpoch(value));
+    removeEpochs();
 
+    skipDowntime(8);
     skipDowntime(6);
     assertThat(holder.getLog().getPostIds()).hasSize(3);
     skipDowntime(2);
     assertThat(holder.getLog().getPostIds()).isEmpty();
   }
 
-  private static byte[] removeEpoch(byte[] value) {
-    return Arrays.copyOf(value, value.length - Long.BYTES);
+  /** Rewrites the holder's holding times and clock in the layout of earlier releases. */
+  private void removeEpochs() {
+    StateStore state = holder.store.getChannelState(CHANNEL);
+    byte[] holdingTimes = state.readValue("holding-times");
+    state.writeValue(
+        "holding-times", Arrays.copyOf(holdingTimes, holdingTimes.length - Long.BYTES));
+    byte[] confirmation = holder.store.states.get("confirmed-time");
+    WireReader reader = new WireReader(ByteBuffer.wrap(confirmation));
+    reader.readVarint();
+    reader.readLong();
+    reader.readBoolean();
+    holder.store.states.put("confirmed-time", Arrays.copyOf(confirmation, reader.getPosition()));
   }
 
   private void skipDowntime(int dayCount) {
