@@ -640,6 +640,7 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [A backup by the application released the lock](bugs/store/in-process-backup-releases-lock.md)
 - [Damage to the index failed reads](bugs/store/index-damage-fails-read.md)
 - [Index damage went unreported if its rebuild ended first](bugs/store/index-damage-unreported.md)
+- [A power loss left a hole in an index file below the checkpoint](bugs/store/index-hole-below-checkpoint.md)
 - [A large log without its index did not open on a full disk](bugs/store/large-store-full-disk.md)
 - [A long read error after a kill misordered an author's channels](bugs/store/long-read-error-breaks-post-order.md)
 - [Lost message stops device stream](bugs/store/lost-message-stops-device-stream.md)
