@@ -25,7 +25,10 @@
 - The file has up to about 35 bytes for each affected feed, and shrinks only when the order is rebuilt.
 - A crash between the file and the records can mark history as backfill that the repeated merge puts in order. Readers get `PRUNED` for it.
 - The rebuild of the file cannot see a successor that is already pruned or unreadable.
-- A dependency that was passed because its channel was paused or unfollowed is no longer counted. Such history is delivered, with channel order only, as it is without a floor.
+- The first version did not count a dependency that was passed because its channel was paused or unfollowed, which the search of the logs had. A reader got `PRUNED`, and
+  then that history after its successor (`#skipsHistoryAfterSuccessorThatWasDeliveredBeforeTheFollow`, seen to fail). Each process now searches each feed's last record once,
+  at a channel's first recovered message; that reads the whole order. If that successor is pruned too, the history has channel order only, as any that the app had excluded.
+- A message that passes no floor writes nothing (`#keepsOvertakenFileForMessagesThatPassNoFloor`).
 - As before, the sequence number of a dependency on a draft is only a lower bound, so recovered messages above it are not marked.
 
 ## Random histories

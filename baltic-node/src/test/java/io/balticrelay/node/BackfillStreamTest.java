@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -124,6 +125,41 @@ class BackfillStreamTest {
 
     assertThat(readStream(null, cursor, false)).containsExactly("PRUNED", "4");
     assertThat(readStream(null, cursor, true)).containsExactly("1*", "2*", "4");
+  }
+
+  @Test
+  void skipsHistoryAfterSuccessorThatWasDeliveredBeforeTheFollow() throws Exception {
+    author.signWithFrontier("chat", 1);
+    author.signWithFrontier("chat", 2);
+    author.signWithFrontier("jobs", 3);
+    author.storeMessages("jobs");
+    channels = List.of("jobs");
+    assertThat(readStream(null, Cursor.START, false)).containsExactly("3");
+    channels = List.of("jobs", "chat");
+    author.storePrunedFloor("chat", 1);
+    assertThat(readStream(null, lastCursor, false)).containsExactly("PRUNED");
+    Cursor cursor = lastCursor;
+
+    author.signWithFrontier("chat", 4);
+    author.storeMessages("chat");
+
+    assertThat(readStream(null, cursor, false)).containsExactly("PRUNED", "4");
+    assertThat(readStream(null, cursor, true)).containsExactly("1*", "2*", "4");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"chat", "unfollowed"})
+  void keepsOvertakenFileForMessagesThatPassNoFloor(String otherChannel) throws Exception {
+    Cursor cursor = deliverSuccessor();
+    Files.setLastModifiedTime(getStreamFile("overtaken"), FileTime.fromMillis(0));
+
+    author.signWithFrontier(otherChannel, 4);
+    author.signWithFrontier("jobs", 5);
+    author.storeLastRange(otherChannel);
+    author.storeMessages("jobs");
+
+    assertThat(readStream(null, cursor, false)).endsWith("5");
+    assertThat(Files.getLastModifiedTime(getStreamFile("overtaken")).toMillis()).isZero();
   }
 
   /** The device stream of an earlier release lacks the file too. */

@@ -16,6 +16,7 @@ import io.balticrelay.store.record.StoredMessage;
 import java.io.IOException;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +31,13 @@ final class OvertakenMessages {
   private final DeviceStreamIndex index;
   private final StoreStreams streams;
   private final Map<MemberId, Map<ChannelId, Bounds>> boundsByAuthor = new LinkedHashMap<>();
+
+  /**
+   * The channels whose bounds also cover the dependencies that were passed while they were paused
+   * or unfollowed. Writing those would cost a sync for each post, so each process searches once.
+   */
+  private final Set<ChannelId> searchedChannels = new HashSet<>();
+
   private boolean isDirty;
 
   /** The values of one {@link OvertakenFeeds.Feed}. */
@@ -48,7 +56,7 @@ final class OvertakenMessages {
     // The file of an empty order may be that of a discarded one.
     WireReader reader = index.getRecordCount() == 0 ? null : index.readOvertakenFeeds();
     if (reader == null) {
-      findLastRecords().values().forEach(this::addStoredMessage);
+      searchLogs(streams.getStepChannels());
       return;
     }
     for (OvertakenFeeds.Feed feed : reader.readProto(OvertakenFeeds.parser()).getFeedsList()) {
@@ -63,6 +71,7 @@ final class OvertakenMessages {
 
   void clearBounds() {
     boundsByAuthor.clear();
+    searchedChannels.clear();
     isDirty = true;
   }
 
@@ -70,7 +79,12 @@ final class OvertakenMessages {
    * Durably adds the next {@code entries} of the order, and returns the indexes of the overtaken
    * ones. It must precede their records, since retention can remove them before a replay.
    */
-  BitSet addEntries(List<StreamEntry> entries) {
+  BitSet addEntries(List<StreamEntry> entries) throws IOException {
+    for (StreamEntry entry : entries) {
+      if (!entry.isGap() && streams.isRecovered(entry) && searchedChannels.add(entry.channel())) {
+        searchLogs(Set.of(entry.channel()));
+      }
+    }
     BitSet overtakenIndexes = new BitSet();
     Map<FeedKey, Long> lastSequences = new HashMap<>();
     for (int entryIndex = 0; entryIndex < entries.size(); entryIndex++) {
@@ -80,9 +94,15 @@ final class OvertakenMessages {
       }
       overtakenIndexes.set(entryIndex, streams.isRecovered(entry) && isWithinBounds(entry));
       for (Dependency dependency : entry.dependencies()) {
+        if (dependency.channel().equals(entry.channel())) {
+          continue;
+        }
         long sequence = streams.getSkippedSequence(entry.author(), dependency);
-        if (sequence > 0 && !dependency.channel().equals(entry.channel())) {
-          raiseBounds(entry.author(), dependency.channel(), sequence, 0);
+        if (sequence > 0) {
+          isDirty |= raiseBounds(entry.author(), dependency.channel(), sequence, 0);
+        }
+        if (searchedChannels.contains(dependency.channel())) {
+          raiseBounds(entry.author(), dependency.channel(), dependency.sequence(), 0);
         }
       }
       Long lastSequence =
@@ -90,7 +110,7 @@ final class OvertakenMessages {
       if (entry.sequence() != (lastSequence == null ? 1 : lastSequence + 1)
           && entry.sequence() > 1
           && streams.followsFloor(entry)) {
-        raiseBounds(entry.author(), entry.channel(), 0, entry.timestampMillis());
+        isDirty |= raiseBounds(entry.author(), entry.channel(), 0, entry.timestampMillis());
       }
     }
     if (isDirty && !entries.isEmpty()) {
@@ -109,7 +129,8 @@ final class OvertakenMessages {
                     : entry.timestampMillis() < feed.getValue().detachedTimestampMillis());
   }
 
-  private void raiseBounds(
+  /** Returns whether a bound has changed. */
+  private boolean raiseBounds(
       MemberId author, ChannelId channel, long sequence, long timestampMillis) {
     Bounds bounds =
         boundsByAuthor.getOrDefault(author, Map.of()).getOrDefault(channel, Bounds.NONE);
@@ -119,8 +140,8 @@ final class OvertakenMessages {
             Math.max(bounds.detachedTimestampMillis(), timestampMillis));
     if (!raised.equals(bounds)) {
       boundsByAuthor.computeIfAbsent(author, unused -> new LinkedHashMap<>()).put(channel, raised);
-      isDirty = true;
     }
+    return !raised.equals(bounds);
   }
 
   private void writeBounds() {
@@ -153,9 +174,13 @@ final class OvertakenMessages {
     return lastRecords;
   }
 
-  /** Adds every dependency in a followed channel, since the floors of that time are unknown. */
-  private void addStoredMessage(IndexRecord record) {
-    Set<ChannelId> channels = streams.getStepChannels();
+  /** Adds every delivered dependency in {@code channels}, whatever has let it pass. */
+  private void searchLogs(Set<ChannelId> channels) throws IOException {
+    findLastRecords().values().forEach(record -> addStoredMessage(record, channels));
+    isDirty = true;
+  }
+
+  private void addStoredMessage(IndexRecord record, Set<ChannelId> channels) {
     for (StoredMessage message : tryReadMessage(record)) {
       MessageHeader header = message.header();
       if (header == null) {
