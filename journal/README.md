@@ -380,6 +380,7 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [Wiped author device order](bugs/order/wiped-author-device-order.md)
 - [A post after the loss of the store overtakes a post of a channel that its author has left](bugs/order/wiped-author-omits-left-channel.md)
 - [A post after the loss of the store overtakes a post that only a saved length covers](bugs/order/wiped-author-omits-saved-length.md)
+- [A post after the loss of the store overtakes a message that no header names](bugs/order/wiped-author-omits-unnamed-message.md)
 - [Wiped author slow clock order](bugs/order/wiped-author-slow-clock-order.md)
 - [Wrong clock moves other posts (open)](bugs/order/wrong-clock-moves-other-posts.md)
 

@@ -1,6 +1,7 @@
 package io.balticrelay.protocol.message;
 
 import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.identity.Identifiers;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 import java.util.List;
@@ -26,6 +27,23 @@ public record Dependency(
 
   public Dependency(ChannelId channel, long sequence, int tag) {
     this(channel, sequence, tag, 0);
+  }
+
+  /**
+   * Returns a dependency on the first {@code length} messages of a feed whose tags are unknown. Its
+   * tag is derived from {@code length}, so that each length can be released by itself.
+   */
+  public static Dependency fromLength(ChannelId channel, long length) {
+    return new Dependency(channel, length, computeLengthTag(length));
+  }
+
+  private static int computeLengthTag(long length) {
+    return (int) Identifiers.mixBits(~length);
+  }
+
+  /** Returns whether only the sequence number counts. Stored evidence has the tag 0 for that. */
+  public boolean isLength() {
+    return tag == 0 || tag == computeLengthTag(sequence);
   }
 
   /** Returns whether the message, if a log lacks it, is at or below {@code floor}. */

@@ -356,7 +356,7 @@ final class DependencyReporter {
     private long getChainId(Dependency dependency, List<Dependency> dependencies) {
       ChannelSession session = sessions.get(source);
       boolean isSoleChain =
-          dependency.tag() == 0
+          dependency.isLength()
               || (session != null
                   && session.getChannel().getLog().getHeads(author).size() <= 1
                   && dependencies.stream()

@@ -189,7 +189,7 @@ final class DependencyEvidence {
   private boolean isMissing(MemberId author, Dependency dependency) {
     return (dependency.timestampMillis() >= channel.getSinceMillis()
             || dependency.timestampMillis() == 0
-            || dependency.tag() == 0)
+            || dependency.isLength())
         && channel.lacksMessage(author, dependency)
         && !isReleased.test(author, dependency)
         && !context.getOverlay().isRevoked(author);

@@ -195,6 +195,11 @@ final class DependencyAuditor {
     storedRevealedLengths.markDirty();
   }
 
+  /** Returns, by alias, the lengths that {@link #takeRevealedLength} has not yet returned. */
+  Map<ChannelId, Long> getRevealedLengths() {
+    return Collections.unmodifiableMap(revealedLengths);
+  }
+
   /** Returns, once, the highest revealed length of the own feed in {@code channel}, or 0. */
   long takeRevealedLength(ChannelId channel) {
     Long length = revealedLengths.isEmpty() ? null : revealedLengths.remove(getAlias(channel));
@@ -347,6 +352,9 @@ final class DependencyAuditor {
   }
 
   private boolean isStoredOrPruned(Channel channel, Dependency dependency) {
+    if (dependency.isLength()) {
+      return dependency.sequence() <= channel.getFeedEnd(self);
+    }
     FeedFloor floor = channel.findHighestFloor(self);
     return (floor != null && dependency.isBelow(floor))
         || channel.getLog().findMessage(self, dependency.sequence(), dependency.tag()) != null;

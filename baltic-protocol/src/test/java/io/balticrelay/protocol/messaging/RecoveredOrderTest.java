@@ -20,6 +20,7 @@ import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The dependencies and releases of an author whose store was lost, restored or unreadable. */
@@ -205,6 +206,53 @@ class RecoveredOrderTest {
     }
 
     assertThat(postAndGetDependencies(NOTES)).contains(job).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void postDependsOnSavedLengthAboveEveryNamedMessage(boolean isFollowed, boolean isRestarted) {
+    saveUnnamedJob();
+    author.restartWithEmptyDisk();
+    for (int count = isRestarted ? 2 : 1; count > 0; count--) {
+      author.restartProcess();
+      if (isFollowed) {
+        followChannels();
+      }
+      recoverChat();
+    }
+
+    assertThat(postAndGetDependencies(NOTES)).contains(Dependency.fromLength(JOBS, 2));
+    assertThat(postAndGetDependencies(NOTES)).isEmpty();
+    assertThat(postAndGetDependencies(CHAT)).contains(Dependency.fromLength(JOBS, 2));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void postOmitsSavedLengthOnceItIsRecoveredOrForgotten(boolean isBacklogForgotten) {
+    saveUnnamedJob();
+    loseStore();
+    recoverChat();
+    Dependency length = Dependency.fromLength(JOBS, 2);
+    assertThat(postAndGetDependencies(NOTES)).contains(length);
+
+    if (isBacklogForgotten) {
+      chatHolders.forEach(holder -> holder.service.followChannel(JOBS));
+      author.service.forgetBacklog(JOBS);
+    } else {
+      fleet.linkToAll(author, jobHolders);
+    }
+    fleet.advanceTime(150_000);
+
+    assertThat(author.service.findRelease(author.id, length)).isNegative();
+    assertThat(postAndGetDependencies(ChannelId.fromName("room"))).doesNotContain(length);
+  }
+
+  /** Saves two posts in JOBS. A header in CHAT names the first, and a statement has the length. */
+  private void saveUnnamedJob() {
+    postMessage(JOBS);
+    postMessage(CHAT);
+    postMessage(JOBS);
+    fleet.advanceTime(5_000);
   }
 
   @ParameterizedTest

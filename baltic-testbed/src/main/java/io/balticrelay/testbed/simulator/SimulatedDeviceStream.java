@@ -149,7 +149,8 @@ final class SimulatedDeviceStream implements ChannelStreams {
             isOfAuthor.and(
                 message ->
                     message.getPosition().sequence() >= dependency.sequence()
-                        && message.getPost().getTag() == dependency.tag()));
+                        && (dependency.isLength()
+                            || message.getPost().getTag() == dependency.tag())));
     long releaseSequence =
         offset == ABSENT ? Objects.requireNonNull(messaging).findRelease(author, dependency) : -1;
     if (releaseSequence < 0) {

@@ -392,7 +392,11 @@ public final class StoreStreams implements ChannelStreams {
     // It precedes the search, since a channel becomes current after its messages are readable.
     boolean isCaughtUp = incompleteChannels.isCaughtUp(dependency.channel());
     ChannelReader reader = getReader(dependency.channel());
-    List<Long> offsets = reader.findOffsets(author, dependency.sequence(), dependency.tag());
+    // After the release of a length, a successor can have its sequence number.
+    List<Long> offsets =
+        dependency.isLength() && releases.findRelease(author, dependency) == Releases.NONE
+            ? List.of(reader.findOffset(author, dependency.sequence()))
+            : reader.findOffsets(author, dependency.sequence(), dependency.tag());
     long offset = offsets.get(0);
     if (offset > 0) {
       return offsets;
