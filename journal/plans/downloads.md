@@ -40,7 +40,7 @@ catch-up was not measured on shaped links, although a flow that fills its uplink
    before its first tree link exists. Slower signing in that time alone changed nothing.
 7. **Previews** are not repeated when they are merely stale, and bulk requests do not wait for them.
 8. **Shedding children stays**; a log cursor for each child was not built.
-9. `RandomFaultTest` fails on about 1% of other seeds, as before; see the bug of the lost side branch.
+9. `RandomFaultTest` fails on 0.8% of other seeds, with [a known stall](../bugs/order/lost-branch-keeps-reader-behind.md).
 
 ## Real `steady`, seed 77031
 

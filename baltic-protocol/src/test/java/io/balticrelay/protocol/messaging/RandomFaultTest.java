@@ -2,9 +2,11 @@ package io.balticrelay.protocol.messaging;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.balticrelay.protocol.channel.SyncState;
 import io.balticrelay.protocol.identity.DeviceClass;
 import io.balticrelay.protocol.message.FeedPosition;
 import io.balticrelay.protocol.message.Post;
+import io.balticrelay.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -25,8 +27,9 @@ class RandomFaultTest {
 
   static LongStream listSeeds() {
     // In seed 349 an author loses messages that exist on no other device.
+    // In seeds 24 and 45 a reader has evidence of a saved message that no device has.
     return LongStream.concat(
-        LongStream.range(0, Long.getLong("baltic.seedCount", 20)), LongStream.of(349));
+        LongStream.range(0, Long.getLong("baltic.seedCount", 20)), LongStream.of(24, 45, 349));
   }
 
   @ParameterizedTest
@@ -36,14 +39,22 @@ class RandomFaultTest {
   }
 
   @ParameterizedTest
+  @ValueSource(longs = {117, 156, 168, 263, 539})
+  @ExpectedFailure("a saved length or an offer of one branch makes the evidence of another final")
+  void readerCatchesUpAfterAnUnsavedBranchIsLost(long seed) {
+    convergesAndSavesEveryPendingPost(seed);
+  }
+
+  @ParameterizedTest
   @MethodSource("listSeeds")
   void convergesAndSavesEveryPendingPost(long seed) {
     FakeFleet fleet = new FakeFleet(seed);
+    LostMessages lostMessages = new LostMessages(fleet);
     for (int index = 0; index < DEVICE_COUNT; index++) {
       fleet.addFollower(index % 2 == 0 ? DeviceClass.LAPTOP : DeviceClass.PHONE);
     }
     for (int step = 0; step < 600; step++) {
-      applyRandomEvent(fleet);
+      applyRandomEvent(fleet, lostMessages);
       fleet.advanceTime(fleet.random.nextInt(fleet.random.nextBoolean() ? 15 : 300));
     }
     Set<Long> survivingPostIds = new HashSet<>();
@@ -61,7 +72,7 @@ class RandomFaultTest {
       waitingHeads.put(device, device.getLog().getHeads(device.id));
       assertThat(device.getLog().getVectorHash())
           .isEqualTo(fleet.devices.get(0).getLog().getVectorHash());
-      if (!device.getStatus().isCaughtUp()) {
+      if (!device.getStatus().isCaughtUp() && !awaitsLostSavedMessage(device, lostMessages)) {
         assertThat(hasLostOwnMessages(device)).isTrue();
         assertThat(device.getCounter("own_feed_losses")).isPositive();
       }
@@ -80,6 +91,10 @@ class RandomFaultTest {
     // An author waits 5 minutes for own messages that a peer has announced and that exist nowhere.
     fleet.advanceTime(300_000);
     for (FakeDevice device : fleet.devices) {
+      if (awaitsLostSavedMessage(device, lostMessages)) {
+        device.service.forgetBacklog(FakeFleet.CHANNEL);
+        fleet.advanceTime(5_000);
+      }
       if (!getPendingPosts(device).isEmpty() || !device.getStatus().isCaughtUp()) {
         assertThat(device.getStatus().isCaughtUp()).isFalse();
         assertThat(hasLostOwnMessages(device)).isTrue();
@@ -103,6 +118,12 @@ class RandomFaultTest {
         .isEqualTo(2 * (DEVICE_COUNT - 1));
   }
 
+  /** Promise 2: only the messages or an operator erase the evidence of a saved backlog. */
+  private static boolean awaitsLostSavedMessage(FakeDevice device, LostMessages lostMessages) {
+    return device.getStatus().syncState() == SyncState.BEHIND
+        && lostMessages.knowsLostSavedMessage(device);
+  }
+
   private boolean hasLostOwnMessages(FakeDevice device) {
     return headsBeforeLoss.stream()
         .anyMatch(head -> head.author().equals(device.id) && !device.getLog().contains(head));
@@ -120,7 +141,8 @@ class RandomFaultTest {
     fleet.linkToAll(device, fleet.devices);
   }
 
-  private void applyRandomEvent(FakeFleet fleet) {
+  private void applyRandomEvent(FakeFleet fleet, LostMessages lostMessages) {
+    lostMessages.recordKnownHeads();
     FakeDevice device = fleet.devices.get(fleet.random.nextInt(DEVICE_COUNT));
     FakeDevice other = fleet.devices.get(fleet.random.nextInt(DEVICE_COUNT));
     int kind = fleet.random.nextInt(100);
@@ -137,10 +159,13 @@ class RandomFaultTest {
       device.restartProcess();
     } else if (kind < 88) {
       headsBeforeLoss.addAll(device.getLog().getHeads(device.id));
+      lostMessages.recordLog(device);
+      lostMessages.getKnownHeads(device).clear();
       device.restartWithEmptyDisk();
     } else if (kind < 92) {
       device.store.isDiskFull = false;
       headsBeforeLoss.addAll(device.getLog().getHeads(device.id));
+      lostMessages.recordLog(device);
       device.getLog().truncateRanges(fleet.random.nextInt(device.getLog().getRanges().size() + 1));
 
       device.store.damageListener.accept(FakeFleet.CHANNEL);
