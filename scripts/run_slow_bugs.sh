@@ -4,18 +4,12 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-all_cases=(histories slow-uplink burst mass-return hubs field)
+all_cases=(slow-uplink burst mass-return hubs field)
 output_directory=target/slow-bugs
 
 run_case() {
   local workload=$output_directory/$1.jsonl results=$output_directory/$1
   case $1 in
-    histories)
-      mvn -B -q -Dquick -pl baltic-testbed -am test -Dtest=OpenHistoryBugsTest -Dbaltic.slowBugs=true -Dsurefire.failIfNoSpecifiedTests=false |
-        grep -E 'EXPECTED' >"$results.txt"
-      cat "$results.txt"
-      ! grep -qv 'UNEXPECTED PASS' "$results.txt"
-      ;;
     slow-uplink | burst)
       scripts/benchmarks/generate_overload_workload.py "$1" 1 >"$workload" &&
         taskset -c 0-7 ./baltic fleet run "$workload" --nodes-per-process 16 --out "$results"
@@ -42,6 +36,6 @@ for name in "$@"; do
   if run_case "$name" >"$output_directory/$name.log" 2>&1; then
     echo "UNEXPECTED PASS $name"
   else
-    echo "FAILURE $name: $(grep -m1 -E '^violations|EXPECTED FAILURE' "$output_directory/$name.log" || echo "no result; see $output_directory/$name.log")"
+    echo "FAILURE $name: $(grep -m1 -E '^violations' "$output_directory/$name.log" || echo "no result; see $output_directory/$name.log")"
   fi
 done

@@ -2003,3 +2003,15 @@ index 55f8033d..0fc0dbbf 100644
 -    sys.exit(run_case(run_private_key_quota))
 +    sys.exit(run_bug(run_private_key_quota))
 ```
+
+## Lost saved messages, repairs, and holding times without an epoch
+
+- **`RandomFaultTest`** required `caughtUp` of a reader whose evidence was of a saved message with no copy left. Promise 2 forbids that claim.
+  A device may now be `behind` if `LostMessages` shows such a message among the ancestors of a head that it or a neighbor has held. After the 5 minutes it runs
+  `forgetBacklog`, and every final assertion applies. *Saved* means that the author held the message outside its outbox, so it includes the messages that an author
+  [recovered](../decisions/random-histories.md#disk-faults-and-appointments) and reports as saved. The condition holds for 63 of the 4,800 devices of seeds 0 to 599. Workload and seeds are unchanged.
+- **`Application.checkState`** reported `forgotten_backlog` when a repair ended `behind` without a new offset (2000077100025, 2000039200043).
+  It now records no new backlog in a channel that a step has damaged, until the fault's 30 s of recovery have passed. As the second reading of 7136bf4c
+  required, this covers no transient read error, no other channel, and no backlog from before the fault.
+- **`RestoredClockTest.countsDowntimeInStoreWithoutEpochs`** required the counting that shortened periods after a restore. Its successor requires that
+  the messages outlast the earlier downtime, and are pruned one period after the first confirmation.

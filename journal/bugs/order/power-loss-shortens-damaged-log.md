@@ -9,5 +9,6 @@
   a short or marked segment, and when a check finds damaged or unreadable messages. If that sync fails, the log is still served.
 - **Cost:** Two syncs for each such check. An intact log has none.
 - **Limit:** A power loss before the damage is found can still take both copies of a header. Readers with a cursor are told, as docs/storage.md says.
-  Preventing that needs a second sync in every commit.
+  Preventing that needs a second sync in every commit. It is no wrong answer: promise 3 lets a reader be told that its cursor means other messages after
+  a loss on disk, and no message is lost. `ResumeAfterIdTest.refusesCursorsAfterLossOfBothCopiesOfTheHeaders` checks both streams, before and after the repair.
 - **Tests:** `IndexFileSyncTest` (7 of its 8 cases failed before), and `record/power_loss_shortens_damaged_log`.

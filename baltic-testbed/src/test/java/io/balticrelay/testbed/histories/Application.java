@@ -333,6 +333,12 @@ final class Application {
   private void checkState(ModelChannel channel, ChannelProgress progress, boolean isOffline) {
     Following following = device.getFollowing(channel);
     if (progress.syncState() == SyncState.BEHIND) {
+      if (following.behindMessageCount < 0
+          && following.damagedMillis >= 0
+          && world.getTimeMillis() < following.damagedMillis + DiskFaults.RECOVERY_MILLIS) {
+        // Damaged messages are a backlog, and their repair adds no offset.
+        return;
+      }
       long savedCount =
           channel.posts.stream()
               .filter(post -> post.savedMillis < world.getTimeMillis() - IN_FLIGHT_MILLIS)

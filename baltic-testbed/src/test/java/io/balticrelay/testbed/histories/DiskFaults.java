@@ -39,7 +39,7 @@ final class DiskFaults {
   private static final int MAX_PERSISTENT_ERROR_MILLIS = 40_000;
 
   /** The time after a fault in which calls may still fail. */
-  private static final int RECOVERY_MILLIS = 30_000;
+  static final int RECOVERY_MILLIS = 30_000;
 
   private final World world;
   private final Consumer<Device> postStarter;

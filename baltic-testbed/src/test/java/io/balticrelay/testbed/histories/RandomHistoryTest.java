@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvFileSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** The quick set. {@code scripts/run_histories.sh} runs others, and traces a seed that fails. */
@@ -13,7 +15,8 @@ class RandomHistoryTest {
   static LongStream listSeeds() {
     // In 12_172_091, a reader needs the floor of the message that replaces a released retry.
     // In 88_400_530 and 88_500_372, pruned history returns after a successor in another channel.
-    // The higher seeds have disk faults; journal/random-histories.md has their fixed bugs.
+    // The higher seeds have disk faults; journal/decisions/random-histories.md has their fixed
+    // bugs.
     return LongStream.concat(
         LongStream.rangeClosed(1, 24),
         LongStream.of(
@@ -38,6 +41,16 @@ class RandomHistoryTest {
     assertThat(result.violations()).as("seed %d with %s", seed, result.features()).isEmpty();
     assertThat(result.savedCount()).isPositive();
     assertThat(result.deliveryCount()).isGreaterThan(result.savedCount());
+  }
+
+  @ParameterizedTest(name = "seed {0}: {1}")
+  @CsvFileSource(resources = "/earlier-failing-histories.csv")
+  @EnabledIfSystemProperty(named = "baltic.slowHistories", matches = "true")
+  void historyOfAnEarlierFailureKeepsThePromises(long seed, String earlierViolation)
+      throws IOException {
+    assertThat(RandomHistory.runHistory(seed, null).violations())
+        .as("violations; earlier: %s", earlierViolation)
+        .isEmpty();
   }
 
   @Test

@@ -10,11 +10,15 @@ import io.balticrelay.node.HistoryQuery;
 import io.balticrelay.node.Message;
 import io.balticrelay.node.Subscription;
 import io.balticrelay.protocol.channel.FetchPriority;
+import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.testbed.fleet.FileTrees;
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -130,6 +134,41 @@ class ResumeAfterIdTest {
     assertThat(resumeAfter(second)).extracting(Message::offset).containsExactly(3L);
   }
 
+  /** A power loss may take the unsynced index file before the segment's damage is found. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesCursorsAfterLossOfBothCopiesOfTheHeaders(boolean isRefetchedFirst)
+      throws IOException {
+    reader.startProcess(true);
+    Cursor deviceCursor = readMessages(reader.getNode().subscribeAll(Cursor.START)).get(1).cursor();
+    reader.closeProcess();
+    Path logDirectory = reader.directory.resolve("store/channel-" + ChannelId.fromName(CHANNEL));
+    try (DirectoryStream<Path> files =
+        Files.newDirectoryStream(logDirectory, "{[0-9]*.segment,*.index,checkpoint}")) {
+      for (Path file : files) {
+        Files.write(file, new byte[0]);
+      }
+    }
+    if (!isRefetchedFirst) {
+      reader.startProcess(true);
+      assertRefusal(() -> reader.getNode().subscribe(CHANNEL, second.cursor()));
+      assertRefusal(() -> reader.getNode().subscribeAll(deviceCursor));
+      reader.closeProcess();
+    }
+
+    fetchPosts(2, 1, 0);
+
+    assertRefusal();
+    assertRefusal(() -> reader.getNode().subscribe(CHANNEL, second.cursor()));
+    assertRefusal(() -> reader.getNode().subscribeAll(deviceCursor));
+    List<Message> refetched = readMessages(reader.getNode().subscribe(CHANNEL, Cursor.START));
+    assertThat(refetched).extracting(Message::id).hasSize(AUTHOR_COUNT).doesNotHaveDuplicates();
+    assertThat(refetched.get(1).id()).isEqualTo(second.id());
+    assertThat(readMessages(reader.getNode().subscribeAll(Cursor.START)))
+        .extracting(Message::id)
+        .containsExactlyInAnyOrderElementsOf(refetched.stream().map(Message::id).toList());
+  }
+
   private List<Message> restoreDirectoryAndReadMessages() throws IOException {
     Device.copyTree(world.directory.resolve("backup"), reader.directory);
     fetchPosts(2, 1, 0);
@@ -164,7 +203,11 @@ class ResumeAfterIdTest {
   }
 
   private void assertRefusal() {
-    assertThatThrownBy(() -> resumeAfter(second))
+    assertRefusal(() -> reader.getNode().subscribe(CHANNEL, second.offset(), second.id()));
+  }
+
+  private void assertRefusal(Supplier<Subscription> subscriber) {
+    assertThatThrownBy(() -> readMessages(subscriber.get()))
         .isInstanceOfSatisfying(
             BalticException.class,
             refusal ->
