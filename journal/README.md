@@ -134,6 +134,7 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [What the fixes since c5910364 cost together](measurements/cost-of-fixes.md)
 - [What the design review's deletions saved](measurements/deletions.md)
 - [Audit of the documents](measurements/document-audit.md)
+- [The histories that failed on earlier commits](measurements/earlier-failing-histories.md)
 - [The final recorded check](measurements/final-recorded-check.md)
 - [The first simulated reports, as they were](measurements/first-simulations.md)
 - [From 10 to 1,000 one-core machines](measurements/fleet-scale.md)
@@ -334,6 +335,7 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [Legacy retry after pruning](bugs/order/legacy-retry-after-pruning.md)
 - [Legacy retry repeats post](bugs/order/legacy-retry-repeats-post.md)
 - [After an overload, no member of a busy channel became `caughtUp`](bugs/order/live-messages-renew-seed-timeout.md)
+- [A branch that every disk has lost keeps a reader behind (open in part)](bugs/order/lost-branch-keeps-reader-behind.md)
 - [A deleted `state` file let a post overtake a saved one](bugs/order/lost-state-device-order.md)
 - [Many lost posts never released](bugs/order/many-lost-posts-never-released.md)
 - [Metered serves backlog](bugs/order/metered-serves-backlog.md)
