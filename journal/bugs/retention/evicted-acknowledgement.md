@@ -1,0 +1,19 @@
+# A cache reported its evicted messages as an unread gap
+
+## Problem
+Five of 300 random histories with budgets had `false_pruned` (3000000000000 plus 71, 104, 221, 224 and 285). A log of each floor that a poll added showed the same
+steps in the six seeds that I traced (71, 104 and 285, and 3000088800000 plus 27, 31 and 55):
+
+1. An author repeats its request for acknowledgements of unsaved posts, also to a cache that has delivered and evicted them.
+2. `ReplicaAcknowledger` polls each requested position below a floor, since it may be on a new branch, which a holder must fetch.
+3. The holders answer that the position is beyond the cache's `max_bytes`. The cache adds a floor for each position: 256 in one seed, each a branch.
+4. `FloorGaps` takes a floor for unread if no message of its feed is held, so readers get `PRUNED`.
+
+## Options
+| Option | Result |
+| --- | --- |
+| Ignore the awaited acknowledgement in `FloorNegotiator` | Not kept: the cache would still poll up to 256 positions at each retry. |
+| A limited device polls no position for a request that it will not acknowledge | Chosen. A new branch still reaches it by a comparison. |
+
+`RemovedMessagesTest.requestToAcknowledgeEvictedPostsAddsNoGap` fails without the fix. My first two versions of it passed: the cache must link
+again while the posts are unsaved, and another author must have displaced the whole feed.
