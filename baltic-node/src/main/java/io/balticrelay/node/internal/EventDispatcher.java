@@ -135,6 +135,11 @@ public final class EventDispatcher implements Membership.Listener, Messaging.Lis
   }
 
   @Override
+  public boolean wasChannelRead(ChannelId channel) {
+    return engine.servedOffsets.hasEntries(channel);
+  }
+
+  @Override
   public void onDigestFailed(ChannelId channel, RuntimeException failure) {
     LoggerFactory.getLogger(BalticNode.class)
         .warn("the digest of channel {} failed", followedChannels.findName(channel), failure);

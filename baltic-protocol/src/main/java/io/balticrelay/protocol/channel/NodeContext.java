@@ -2,6 +2,7 @@ package io.balticrelay.protocol.channel;
 
 import io.balticrelay.protocol.context.PortContext;
 import io.balticrelay.protocol.context.Timer;
+import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.overlay.Neighbor;
 import io.balticrelay.protocol.overlay.Overlay;
 import io.balticrelay.protocol.port.Counter;
@@ -11,6 +12,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** What all channels of one device share: links, the network clock and syncs. */
@@ -28,6 +30,7 @@ public final class NodeContext extends PortContext {
   private final PushBatcher pushBatcher;
   private PrivacyPolicy privacyPolicy = PrivacyPolicy.NONE;
   private Consumer<PruningRun> pruningListener = run -> {};
+  private Predicate<ChannelId> readChannelTest = channel -> false;
   private long lastSyncMillis;
   private boolean isMetered;
   private boolean isRetiring;
@@ -84,6 +87,15 @@ public final class NodeContext extends PortContext {
 
   public void setPrivacyPolicy(PrivacyPolicy privacyPolicy) {
     this.privacyPolicy = privacyPolicy;
+  }
+
+  /** Returns whether the application has had a message of {@code channel}, from any store. */
+  public boolean wasChannelRead(ChannelId channel) {
+    return readChannelTest.test(channel);
+  }
+
+  public void setReadChannelTest(Predicate<ChannelId> readChannelTest) {
+    this.readChannelTest = readChannelTest;
   }
 
   public Consumer<PruningRun> getPruningListener() {

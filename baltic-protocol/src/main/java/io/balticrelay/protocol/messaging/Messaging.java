@@ -237,6 +237,11 @@ public interface Messaging {
     /** Reports that a feed now starts above pruned or excluded messages, before any is appended. */
     default void onFloorAdded(ChannelId channel) {}
 
+    /** Returns whether the application has had a message of {@code channel}, from any store. */
+    default boolean wasChannelRead(ChannelId channel) {
+      return false;
+    }
+
     default void onCaughtUpChanged(ChannelId channel, boolean isCaughtUp) {}
 
     /** Reports that {@link #getPreview} has gained a range. */

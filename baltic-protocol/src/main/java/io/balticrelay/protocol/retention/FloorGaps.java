@@ -12,7 +12,8 @@ import java.util.function.BiConsumer;
 
 /**
  * Decides which pruned floors readers are told of. A pruned message is at least a day old, so a
- * recent gap covers further feeds too, and so does a recent first opening of the channel.
+ * recent gap covers further feeds too, and so does a recent first opening of a channel of which no
+ * reader can have a cursor.
  */
 final class FloorGaps {
   private static final String OPENED_KEY = "opened";
@@ -53,7 +54,8 @@ final class FloorGaps {
     if (channel.getRole() == Channel.Role.FOLLOWER
         && log.getAppendPosition() == 0
         && state.readValue(OPENED_KEY) == null) {
-      lastGapMillis = isUpgrade ? -1 : context.getWallTimeMillis();
+      boolean mayHaveReaders = isUpgrade || context.wasChannelRead(channel.getId());
+      lastGapMillis = mayHaveReaders ? -1 : context.getWallTimeMillis();
       context.tryStoreOperation(() -> state.writeValue(OPENED_KEY, new byte[1]));
     }
   }

@@ -117,21 +117,38 @@ public final class ServedOffsets {
   }
 
   private void deleteFilesBelowFloor(ChannelId channel) {
-    Pattern pattern = Pattern.compile(channel + "(?:-(\\d{1,18}))?\\.\\d+");
     try {
       long floorOffset = store.getReader(channel).getFloorOffset();
-      for (String name : Disk.listFileNames(directory)) {
-        Matcher matcher = pattern.matcher(name);
-        Path path = directory.resolve(name);
-        if (matcher.matches()) {
-          long firstOffset = matcher.group(1) == null ? 0 : Long.parseLong(matcher.group(1));
-          if (firstOffset + Files.size(path) / Long.BYTES - 1 <= floorOffset) {
-            Files.delete(path);
-          }
+      for (EntryFile file : listFiles(channel)) {
+        if (file.firstOffset() + Files.size(file.path()) / Long.BYTES - 1 <= floorOffset) {
+          Files.delete(file.path());
         }
       }
     } catch (IOException | StoreException e) {
       logFailure(e);
+    }
+  }
+
+  private List<EntryFile> listFiles(ChannelId channel) throws IOException {
+    Pattern pattern = Pattern.compile(channel + "(?:-(\\d{1,18}))?\\.\\d+");
+    List<EntryFile> files = new ArrayList<>();
+    for (String name : Disk.listFileNames(directory)) {
+      Matcher matcher = pattern.matcher(name);
+      if (matcher.matches()) {
+        long firstOffset = matcher.group(1) == null ? 0 : Long.parseLong(matcher.group(1));
+        files.add(new EntryFile(directory.resolve(name), firstOffset));
+      }
+    }
+    return files;
+  }
+
+  /** Returns whether any log of {@code channel} has served a message, or true after an error. */
+  public boolean hasEntries(ChannelId channel) {
+    try {
+      return !listFiles(channel).isEmpty();
+    } catch (IOException e) {
+      logFailure(e);
+      return true;
     }
   }
 
@@ -183,6 +200,8 @@ public final class ServedOffsets {
   private void logFailure(Exception failure) {
     LoggerFactory.getLogger(BalticNode.class).debug("cannot use {}", directory, failure);
   }
+
+  private record EntryFile(Path path, long firstOffset) {}
 
   /** One channel's entries. The file that took the last ones stays open. */
   private final class ChannelEntries {

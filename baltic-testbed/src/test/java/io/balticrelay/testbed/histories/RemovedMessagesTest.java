@@ -1,0 +1,136 @@
+package io.balticrelay.testbed.histories;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.balticrelay.node.BalticException;
+import io.balticrelay.node.BalticException.Reason;
+import io.balticrelay.node.Cursor;
+import io.balticrelay.node.Message;
+import io.balticrelay.node.RetentionPolicies;
+import io.balticrelay.node.Subscription;
+import io.balticrelay.protocol.channel.FetchPriority;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What readers are told of evicted and pruned messages, as fixed steps under the model. */
+class RemovedMessagesTest {
+  private static final int DEVICE_COUNT = 6;
+  private static final int MAX_BYTES = 8_192;
+
+  private final ModelChannel channel = new ModelChannel("crew", null);
+  private World world;
+  private Device author;
+  private Device phone;
+
+  @BeforeEach
+  void startDevices(@TempDir Path directory) throws IOException {
+    world = new World(new Random(1), DEVICE_COUNT, directory, null);
+    world.channels.add(channel);
+    for (int index = 0; index < DEVICE_COUNT; index++) {
+      world.devices.add(new Device(world, index));
+    }
+    world.devices.forEach(Device::bringOnline);
+    world.devices.forEach(
+        device -> device.application.followChannel(channel, FetchPriority.NORMAL, 0));
+    author = world.devices.get(2);
+    phone = world.devices.get(3);
+    world.runFor(10_000);
+  }
+
+  @AfterEach
+  void releaseDevices() {
+    world.devices.forEach(Device::releaseProcess);
+    world.engine.close();
+  }
+
+  @Test
+  void requestToAcknowledgeEvictedPostsAddsNoGap() throws IOException {
+    phone.application.limitChannel(channel, MAX_BYTES);
+    checkPromises();
+    List<Device> holders = new ArrayList<>(world.devices);
+    holders.removeAll(List.of(author, phone, world.devices.get(0)));
+    holders.forEach(Device::closeProcess);
+    postAndRead(author, 60, phone);
+    postAndRead(world.devices.get(0), 20, phone);
+
+    phone.killProcess();
+    phone.bringOnline();
+    world.runFor(30_000);
+
+    checkPromises();
+    assertThat(phone.application.getReader(channel).deliveredPosts.cardinality()).isEqualTo(80);
+  }
+
+  @Test
+  void cursorThatSurvivesLossOfStoreIsToldOfPrunedFeed() throws IOException {
+    channel.recordPolicy(1);
+    String policy = RetentionPolicies.signPolicy(world.authority, channel.name, 1, 1);
+    world.awaitResult(author.getNode().applyRetention(channel.name, policy));
+    world.runFor(30_000);
+    phone.application.followChannel(channel, FetchPriority.ON_DEMAND, 0);
+    phone.setDisconnected(true);
+    postAndRead(phone, 2, phone);
+    phone.closeProcess();
+    postAndRead(author, 2, author);
+    skipHours(48);
+    phone.bringOnline();
+    world.runFor(30_000);
+    List<Message> ownMessages = readAfter(Cursor.START);
+    assertThat(ownMessages).hasSize(2);
+    phone.closeProcess();
+    postAndRead(author, 1, author);
+
+    phone.replaceStore(false);
+    phone.bringOnline();
+    world.runFor(30_000);
+    phone.application.followChannel(channel, FetchPriority.NORMAL, 0);
+    world.runFor(30_000);
+
+    assertThatThrownBy(() -> readAfter(ownMessages.get(1).cursor()))
+        .isInstanceOfSatisfying(
+            BalticException.class,
+            failure -> assertThat(failure.getReason()).isEqualTo(Reason.PRUNED));
+  }
+
+  private List<Message> readAfter(Cursor cursor) {
+    try (Subscription subscription = phone.getNode().subscribe(channel.name, cursor)) {
+      return world.awaitResult(subscription.readAvailable(cursor));
+    }
+  }
+
+  /** Lets {@code reader} read each post before the next is made. */
+  private void postAndRead(Device poster, int postCount, Device reader) {
+    for (int count = 0; count < postCount; count++) {
+      String text = "post#" + world.posts.size() + " " + "x".repeat(500);
+      world.awaitResult(
+          poster.application.submitPosts(List.of(world.addPost(poster, channel, text))));
+      world.runFor(300);
+      reader.application.getReader(channel).readToEnd();
+      reader.application.deviceReader.readToEnd();
+      world.runFor(700);
+    }
+  }
+
+  /** Freezes the running processes meanwhile, and then lets them prune. */
+  private void skipHours(int hourCount) {
+    List<Device> running = world.devices.stream().filter(Device::isRunning).toList();
+    running.forEach(device -> device.freezeProcess(false));
+    world.runFor(TimeUnit.HOURS.toMillis(hourCount));
+    running.forEach(Device::bringOnline);
+    world.runFor(120_000);
+  }
+
+  private void checkPromises() throws IOException {
+    new QuietPeriod(world, world.devices).runChecks();
+    assertThat(world.violations).isEmpty();
+  }
+}
