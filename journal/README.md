@@ -467,6 +467,7 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [damage_below_peers_floor_fills_disk](bugs/retention/damage-below-peers-floor-fills-disk.md)
 - [Dropped floor request](bugs/retention/dropped-floor-request.md)
 - [An unfollow by editing the file kept since](bugs/retention/edited-unfollow-keeps-since.md)
+- [A cache reported its evicted messages as an unread gap](bugs/retention/evicted-acknowledgement.md)
 - [forgotten_detached_head_returns](bugs/retention/forgotten-detached-head-returns.md)
 - [fork_above_pruned_prefix](bugs/retention/fork-above-pruned-prefix.md)
 - [`former_replica_since_gap`](bugs/retention/former-replica-since-gap.md)
@@ -556,6 +557,7 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [History followed its successors after one peer's floor](bugs/retention/sole-witness-floor-order.md)
 - [A new log inherited the holding times of a lost one](bugs/retention/stale-holding-times.md)
 - [A policy from a fast clock beat the end of retention](bugs/retention/stale-policy-loses-to-future.md)
+- [A cursor that survived the loss of the store was not told of a pruned feed](bugs/retention/surviving-cursor.md)
 - [An archive with a bad sector was never pruned](bugs/retention/unreadable-archive-never-pruned.md)
 - [One holder's read error brought pruned content back](bugs/retention/unreadable-holder-revives-pruned.md)
 - [untimed_repeat_before_pruning](bugs/retention/untimed-repeat-before-pruning.md)
