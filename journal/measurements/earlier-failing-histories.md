@@ -1,6 +1,6 @@
 # The histories that failed on earlier commits
 
-`OpenHistoryBugsTest` listed 43 seeds that "may pass only because the timing has changed". All 43 pass on bc3228e1 (simulated, one run each).
+`OpenHistoryBugsTest` listed 43 seeds that "may pass only because the timing has changed". All 43 pass on bc3228e1 (simulated, one run each), and on 53c3964e.
 A passing seed proves no fix, so a model compared each with the journal. No seed was run again on its old commit.
 They are now regression seeds of `RandomHistoryTest`, with `-Dbaltic.slowHistories=true`. `…` stands for 100000000.
 
@@ -45,14 +45,14 @@ They are now regression seeds of `RandomHistoryTest`, with `-Dbaltic.slowHistori
 
 ## New seeds
 
-On bc3228e1, simulated. The second column counts a model's runs for this page, and the third the tester's.
+On bc3228e1, simulated. The tester, another model, ran the seeds of the third column.
 
 | Features | Seeds | The tester's seeds | Failures |
 | --- | --- | --- | --- |
 | No disk faults | 258 from 39100000 | 1,000 | None |
 | Disk faults | 259 from 1000039100000 | 500 | 1000093200412 |
-| Power losses too | 258 from 2000039200000 | | 2000039200043 |
+| Power losses too | 258 from 2000039200000 | 500 | 2000039200043 |
 
 Both failures were the model's: a repair ended `behind` without a new offset, as in finding L of the closing runs. Both pass with
 [the corrected check](replaced-tests.md#lost-saved-messages-repairs-and-holding-times-without-an-epoch). The run of 900 seeds was ended at 775 to free its cores.
-With no wrong answer in 2,275 histories, their rate is below 0.14% at 95% confidence, so the known issues' row with 0.1 to 0.5% is deleted.
+With no wrong answer in 2,775 histories, their rate is below 0.11% at 95% confidence, so the known issues' row with 0.1 to 0.5% is deleted.
