@@ -2015,3 +2015,8 @@ index 55f8033d..0fc0dbbf 100644
   required, this covers no transient read error, no other channel, and no backlog from before the fault.
 - **`RestoredClockTest.countsDowntimeInStoreWithoutEpochs`** required the counting that shortened periods after a restore. Its successor requires that
   the messages outlast the earlier downtime, and are pruned one period after the first confirmation.
+
+## `ChannelDirectoryTest.fullDirectoriesSettleNoFollowerBeforeItVisitsTheArchive`
+
+Its 131,072 archives no longer fill a directory, which now splits. They get the leading byte of the followed channel's id, so that they fill its shard at any
+shard count. The assertions and times are unchanged.

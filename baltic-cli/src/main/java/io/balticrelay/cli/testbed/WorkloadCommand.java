@@ -53,7 +53,8 @@ public final class WorkloadCommand {
         paramLabel = "NAME",
         description =
             "steady, churn30, overnight, hubs, faults, phases, field, morning, morning-faults,"
-                + " morning-satellite, scarce-relays, direct-channels or direct-channels-busy.")
+                + " morning-satellite, scarce-relays, direct-channels, direct-channels-busy"
+                + " or storm.")
     String name;
 
     @Option(names = "--devices", required = true, paramLabel = "N", description = "At least 20.")

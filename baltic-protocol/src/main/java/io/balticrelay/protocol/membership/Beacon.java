@@ -1,5 +1,6 @@
 package io.balticrelay.protocol.membership;
 
+import com.google.protobuf.ByteString;
 import io.balticrelay.protocol.discovery.ContactSearch;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.wire.WireReader;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  *     anchor
  * @param silentContacts in a directory's scope, the contacts that do not reply to the root
  * @param isCovered whether the sender needs no counter, neither for itself nor for a neighbor
+ * @param delegateDistances the sender's distance to each delegate of the certificate, or none
  */
 public record Beacon(
     ChannelId scope,
@@ -31,7 +33,8 @@ public record Beacon(
     @Nullable RootCertificate certificate,
     List<InetSocketAddress> silentContacts,
     Proximity proximity,
-    boolean isCovered) {
+    boolean isCovered,
+    ByteString delegateDistances) {
   /** How the sender would notice the loss of the root without counters. */
   public enum Proximity {
     /** It would not. */
@@ -64,7 +67,8 @@ public record Beacon(
         certificate,
         List.of(),
         Proximity.DISTANT,
-        false);
+        false,
+        ByteString.EMPTY);
   }
 
   Beacon withoutCertificate() {
@@ -78,7 +82,8 @@ public record Beacon(
         null,
         silentContacts,
         proximity,
-        isCovered);
+        isCovered,
+        delegateDistances);
   }
 
   /** Returns all that this beacon says except for the counter and the certificate. */
@@ -93,10 +98,13 @@ public record Beacon(
         null,
         silentContacts,
         proximity,
-        isCovered);
+        isCovered,
+        delegateDistances);
   }
 
   static Beacon fromProto(MembershipSchema.Beacon fields) {
+    WireReader.requireCount(
+        "delegate_distances", fields.getDelegateDistances().size(), Shard.MAX_COUNT - 1);
     return new Beacon(
         new ChannelId(fields.getScope()),
         fields.getAnchor(),
@@ -107,7 +115,8 @@ public record Beacon(
         fields.hasCertificate() ? RootCertificate.fromProto(fields.getCertificate()) : null,
         WireReader.decodeAddresses(fields.getSilentContacts(), ContactSearch.MAX_REPORTED_COUNT),
         WireReader.decodeEnum(fields.getProximity(), Proximity.values()),
-        fields.getIsCovered());
+        fields.getIsCovered(),
+        fields.getDelegateDistances());
   }
 
   MembershipSchema.Beacon toProto() {
@@ -120,7 +129,8 @@ public record Beacon(
             .setDistance(distance)
             .setIsDiscovering(!isDiscoveryComplete)
             .setProximity(WireWriter.encodeEnum(proximity))
-            .setIsCovered(isCovered);
+            .setIsCovered(isCovered)
+            .setDelegateDistances(delegateDistances);
     if (certificate != null) {
       fields.setCertificate(certificate.toProto());
     }

@@ -20,9 +20,10 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Passes searches towards the root of one of {@link Scopes#DIRECTORIES} and, at that root, keeps a
- * route to each component and each archive of every channel. A search costs one frame for each hop,
- * however many members there are. All entries are soft state, which their origins refresh.
+ * Passes searches towards the owner of their {@link Shard} in one of {@link Scopes#DIRECTORIES}
+ * and, at that owner, keeps a route to each component and each archive of every channel. A search
+ * costs one frame for each hop, however many members there are. All entries are soft state, which
+ * their origins refresh.
  */
 final class ChannelDirectory {
   /** Outlasts one refresh interval of {@link PartitionRepair} and its first retries. */
@@ -32,7 +33,7 @@ final class ChannelDirectory {
   private static final int CONCLUSIVE_MILLIS = 3000;
 
   private static final int MAX_COMPONENTS_PER_CHANNEL = 16;
-  private static final int MAX_ENTRY_COUNT = 131_072;
+  static final int MAX_ENTRY_COUNT = 131_072;
   private static final int MAX_REPLY_ENTRY_COUNT = 3;
 
   /** The online laptops that should hold each channel. */
@@ -52,12 +53,21 @@ final class ChannelDirectory {
   private final ActiveView activeView;
   private final PassiveView passiveView;
   private final RootElection election;
+  private final ShardMap shards;
   private final Map<ChannelId, List<Component>> componentsByChannel = new HashMap<>();
   private final Map<MemberId, Archive> archivesByMember = new HashMap<>();
   private final Map<ChannelId, Set<MemberId>> archiversByChannel = new HashMap<>();
 
   /** The members that have registered only some pages of their archived channels. */
   private final Set<MemberId> partialArchivers = new HashSet<>();
+
+  /** The shard of the entries. */
+  private Shard shard = Shard.ALL;
+
+  private boolean isOwner = true;
+
+  /** When this member last became the owner of {@link #shard}. */
+  private long ownershipMillis = Long.MIN_VALUE / 2;
 
   private int archivedChannelCount;
   private long nextSweepMillis;
@@ -76,12 +86,35 @@ final class ChannelDirectory {
     this.activeView = activeView;
     this.passiveView = passiveView;
     this.election = election;
+    shards = new ShardMap(scope, self, activeView, election);
+  }
+
+  /** Entries of another shard would take capacity, and their origins register elsewhere. */
+  void onShardsChanged() {
+    Shard own = shards.findOwnShard();
+    if (own != null && !(isOwner && own.equals(shard))) {
+      ownershipMillis = self.getTimeMillis();
+    }
+    isOwner = own != null;
+    if (own != null && !own.equals(shard)) {
+      shard = own;
+      componentsByChannel.clear();
+      new ArrayList<>(archivesByMember.keySet()).forEach(this::removeArchive);
+      fullUntilMillis = Long.MIN_VALUE;
+    }
+  }
+
+  private boolean isStable(long minMillis) {
+    return election.isStable(scope, minMillis)
+        && self.getTimeMillis() - ownershipMillis >= minMillis;
   }
 
   /** Forwards {@code search} unless it ends here. Returns this member's reply, if it has one. */
   @Nullable SearchReply handleSearch(Search search) {
     List<MemberId> path = Paths.extendPath(search.path(), self.getId());
-    if (election.isRoot(scope)) {
+    if (search.shard().count() != shards.getShardCount()) {
+      return null;
+    } else if (isOwner && search.shard().equals(shard)) {
       return answerSearch(search, path);
     }
     List<Search.Query> unansweredQueries = new ArrayList<>();
@@ -101,7 +134,8 @@ final class ChannelDirectory {
     }
     return answeredChannels.isEmpty()
         ? null
-        : new SearchReply(scope, path, false, false, false, answeredChannels, entries, List.of());
+        : new SearchReply(
+            scope, search.shard(), path, false, false, false, answeredChannels, entries, List.of());
   }
 
   private void forwardSearch(Search search) {
@@ -110,7 +144,7 @@ final class ChannelDirectory {
             ? activeView.pickRandomHop(scope, search.path())
             : null;
     if (next == null) {
-      next = election.findNextHop(scope, search.path());
+      next = shards.findNextHop(search.shard().index(), search.path());
     }
     if (next != null) {
       self.incrementCounter(Counter.SEARCHES_FORWARDED);
@@ -156,8 +190,9 @@ final class ChannelDirectory {
     boolean isFull = self.getTimeMillis() < fullUntilMillis;
     return new SearchReply(
         scope,
+        shard,
         path,
-        !isFull && partialArchivers.isEmpty() && election.isStable(scope, getConclusiveMillis()),
+        !isFull && partialArchivers.isEmpty() && isStable(getConclusiveMillis()),
         isFull,
         !hasArchive,
         channels,
@@ -170,7 +205,7 @@ final class ChannelDirectory {
   /** Only one live archiver of each version is told, or each would recruit a replica. */
   private List<ChannelId> findScarceArchives(MemberId origin) {
     Archive archive = archivesByMember.get(origin);
-    if (archive == null || !election.isStable(scope, CONCLUSIVE_MILLIS)) {
+    if (archive == null || !isStable(CONCLUSIVE_MILLIS)) {
       return List.of();
     }
     List<ChannelId> channels = new ArrayList<>(archive.channels());
@@ -363,8 +398,13 @@ final class ChannelDirectory {
     return self.pickSample(entries, MAX_REPLY_ENTRY_COUNT);
   }
 
-  /** Frees the expired entries, once in each lifetime. */
   void onTick() {
+    removeExpiredEntries();
+    shards.onTick(Math.max(componentsByChannel.size(), archivedChannelCount));
+  }
+
+  /** Runs once in each lifetime. */
+  private void removeExpiredEntries() {
     long nowMillis = self.getTimeMillis();
     if (nowMillis < nextSweepMillis) {
       return;

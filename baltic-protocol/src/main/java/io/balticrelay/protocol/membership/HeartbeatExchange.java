@@ -230,6 +230,7 @@ final class HeartbeatExchange {
     ActiveLink.PeerRoot peerRoot = link.peerRoots.get(scope);
     return peerRoot == null
         || !election.hasSameRoot(scope, link)
+        || !election.hasSameDelegates(scope, link)
         || (!peerRoot.beacon().isDiscoveryComplete() && isDiscoveryComplete.test(scope));
   }
 

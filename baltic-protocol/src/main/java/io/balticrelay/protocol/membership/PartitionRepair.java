@@ -155,7 +155,7 @@ final class PartitionRepair {
   private final ContactClient contacts;
   private final ContactSearch contactSearch;
   private final Consumer<ChannelId> completionListener;
-  private final List<DirectoryClient> directories = new ArrayList<>();
+  private final List<Directory> directories = new ArrayList<>();
   private final Map<ChannelId, Discovery> discoveries = new LinkedHashMap<>();
   private final HolderVisits holderVisits = new HolderVisits();
   private List<ChannelId> archivedLogs = List.of();
@@ -184,7 +184,7 @@ final class PartitionRepair {
     this.contacts = connectivity.getContacts();
     this.contactSearch = connectivity.getContactSearch();
     this.completionListener = completionListener;
-    Scopes.DIRECTORIES.forEach(scope -> directories.add(new DirectoryClient(scope)));
+    Scopes.DIRECTORIES.forEach(scope -> directories.add(new Directory(scope)));
   }
 
   void onChannelsChanged() {
@@ -192,7 +192,7 @@ final class PartitionRepair {
     for (ChannelId channel : new ArrayList<>(discoveries.keySet())) {
       if (!own.carriesChannel(channel)) {
         Discovery discovery = Objects.requireNonNull(discoveries.remove(channel));
-        directories.forEach(directory -> directory.withdrawChannel(channel, discovery));
+        withdrawChannel(channel, discovery);
       }
     }
     own.channels()
@@ -200,6 +200,11 @@ final class PartitionRepair {
             channel ->
                 discoveries.computeIfAbsent(
                     channel, unused -> new Discovery(self.getTimeMillis())));
+  }
+
+  private void withdrawChannel(ChannelId channel, Discovery discovery) {
+    directories.forEach(
+        directory -> directory.getClient(channel).withdrawChannel(channel, discovery));
   }
 
   void setHolderScopes(Collection<ChannelId> scopes) {
@@ -212,6 +217,7 @@ final class PartitionRepair {
       int attemptCount = holderVisits.countAttempt(scope);
       directories
           .get(self.getRandom().nextInt(directories.size()))
+          .getClient(scope)
           .sendQueries(List.of(holderVisits.createQuery(scope, self.getId())), false, attemptCount);
     }
   }
@@ -259,7 +265,7 @@ final class PartitionRepair {
             channels,
             0,
             archive.versions());
-    directories.forEach(DirectoryClient::restartArchive);
+    directories.forEach(directory -> directory.clients.forEach(DirectoryClient::restartArchive));
   }
 
   /** Starts over, because this member has gained its first link or lost its last. */
@@ -269,10 +275,9 @@ final class PartitionRepair {
   }
 
   void onRootChanged(ChannelId scope) {
-    DirectoryClient directory = findDirectory(scope);
+    Directory directory = findDirectory(scope);
     if (directory != null) {
-      discoveries.values().forEach(discovery -> directory.getRegistration(discovery).restart());
-      directory.restartArchive();
+      directory.onShardsChanged();
     }
   }
 
@@ -452,10 +457,11 @@ final class PartitionRepair {
               : !expectedChannels.contains(channel)) {
             representedChannels.add(channel);
           } else if (hasLink && !election.isRoot(channel)) {
-            directories.forEach(directory -> directory.withdrawChannel(channel, discovery));
+            withdrawChannel(channel, discovery);
           }
         });
-    directories.forEach(directory -> directory.sendSearches(representedChannels));
+    directories.forEach(
+        directory -> directory.clients.forEach(client -> client.sendSearches(representedChannels)));
     return discoveries.values().stream()
         .anyMatch(
             discovery ->
@@ -485,7 +491,7 @@ final class PartitionRepair {
   }
 
   void onSearch(Session sender, Search search) {
-    DirectoryClient directory = findDirectory(search.directory());
+    Directory directory = findDirectory(search.directory());
     if (directory != null
         && Paths.isRequestFrom(sender.getPeer(), search.path())
         && search.path().get(0).equals(search.origin().id())) {
@@ -497,22 +503,70 @@ final class PartitionRepair {
   }
 
   void onSearchReply(Session sender, SearchReply reply) {
-    DirectoryClient directory = findDirectory(reply.directory());
-    if (directory != null && activeView.routeReply(sender, reply.path(), reply)) {
-      directory.onReply(reply);
+    Directory directory = findDirectory(reply.directory());
+    if (directory != null
+        && activeView.routeReply(sender, reply.path(), reply)
+        && reply.shard().count() == directory.clients.size()) {
+      directory.clients.get(reply.shard().index()).onReply(reply);
     }
   }
 
-  private @Nullable DirectoryClient findDirectory(ChannelId scope) {
+  private @Nullable Directory findDirectory(ChannelId scope) {
     return Scopes.isDirectory(scope) ? directories.get(Scopes.DIRECTORIES.indexOf(scope)) : null;
   }
 
-  /** This member's searches at one directory. */
+  /** This member's part in one directory. */
+  private final class Directory {
+    final ChannelId scope;
+    final ChannelDirectory table;
+
+    /** One for each shard. */
+    final List<DirectoryClient> clients = new ArrayList<>(1);
+
+    private @Nullable RootCertificate root;
+
+    Directory(ChannelId scope) {
+      this.scope = scope;
+      table = new ChannelDirectory(scope, self, activeView, passiveView, election);
+      clients.add(new DirectoryClient(scope, Shard.ALL, table));
+    }
+
+    DirectoryClient getClient(ChannelId channel) {
+      return clients.get(Shard.findShard(channel, clients.size()).index());
+    }
+
+    /** Registers again at each shard whose range or owner is new. */
+    void onShardsChanged() {
+      table.onShardsChanged();
+      RootCertificate previous = root;
+      root = Objects.requireNonNull(election.findCertificate(scope));
+      List<Long> delegates = root.delegates();
+      if (delegates.size() + 1 != clients.size()) {
+        previous = null;
+        clients.clear();
+        for (int index = 0; index <= delegates.size(); index++) {
+          clients.add(new DirectoryClient(scope, new Shard(index, delegates.size() + 1), table));
+        }
+      }
+      for (int index = 0; index < clients.size(); index++) {
+        if (previous == null
+            || !previous.isFromSameProcess(root)
+            || (index > 0
+                && !previous.delegates().get(index - 1).equals(delegates.get(index - 1)))) {
+          clients.get(index).restartRegistrations();
+        }
+      }
+    }
+  }
+
+  /** This member's searches at one shard of a directory. */
   private final class DirectoryClient {
     private final ChannelId scope;
+    private final Shard shard;
     private final ChannelDirectory table;
     private final Registration archiveRegistration = new Registration();
     private final Set<ChannelId> withdrawnChannels = new LinkedHashSet<>();
+    private List<ChannelId> archivedChannels = List.of();
     private boolean needsArchivedChannels;
     private int pageEndIndex;
 
@@ -524,9 +578,20 @@ final class PartitionRepair {
     /** The retries of many channels share frames, which a congested member could not afford. */
     private long nextRetryMillis;
 
-    DirectoryClient(ChannelId scope) {
+    DirectoryClient(ChannelId scope, Shard shard, ChannelDirectory table) {
       this.scope = scope;
-      this.table = new ChannelDirectory(scope, self, activeView, passiveView, election);
+      this.shard = shard;
+      this.table = table;
+    }
+
+    void restartRegistrations() {
+      discoveries.forEach(
+          (channel, discovery) -> {
+            if (shard.contains(channel)) {
+              getRegistration(discovery).restart();
+            }
+          });
+      restartArchive();
     }
 
     Registration getRegistration(Discovery discovery) {
@@ -534,6 +599,8 @@ final class PartitionRepair {
     }
 
     void restartArchive() {
+      archivedChannels =
+          archive.channels().stream().filter(shard::contains).collect(Collectors.toList());
       archiveRegistration.restart();
       needsArchivedChannels = true;
       registeredVersions.clear();
@@ -541,14 +608,15 @@ final class PartitionRepair {
 
     /** Cycles through the archived channels, so that a lost page is repeated. */
     private List<ChannelId> takeNextPage() {
-      int channelCount = archive.channels().size();
+      int channelCount = archivedChannels.size();
       int startIndex = pageEndIndex < channelCount ? pageEndIndex : 0;
       pageEndIndex = Math.min(channelCount, startIndex + Search.Archive.MAX_CHANNEL_COUNT);
-      return archive.channels().subList(startIndex, pageEndIndex);
+      return archivedChannels.subList(startIndex, pageEndIndex);
     }
 
     private List<ArchiveVersion> listUnregisteredVersions() {
       return archive.versions().stream()
+          .filter(version -> shard.contains(version.channel()))
           .filter(version -> !version.equals(registeredVersions.get(version.channel())))
           .limit(Search.Archive.MAX_VERSION_COUNT)
           .collect(Collectors.toList());
@@ -573,6 +641,9 @@ final class PartitionRepair {
       long jitterSeed = representedChannels.isEmpty() ? 0 : self.getRandom().nextLong();
       int maxAttemptCount = 0;
       for (ChannelId channel : representedChannels) {
+        if (!shard.contains(channel)) {
+          continue;
+        }
         Discovery discovery = Objects.requireNonNull(discoveries.get(channel));
         Registration registration = getRegistration(discovery);
         if (nowMillis < registration.dueMillis
@@ -599,7 +670,7 @@ final class PartitionRepair {
       }
       sendQueries(entryQueries, true, 0);
       sendQueries(queries, false, maxAttemptCount);
-      if (archive.id() != Search.Archive.NO_ID && nowMillis >= archiveRegistration.dueMillis) {
+      if (!archivedChannels.isEmpty() && nowMillis >= archiveRegistration.dueMillis) {
         int attemptCount = archiveRegistration.attemptCount++;
         archiveRegistration.dueMillis =
             nowMillis + RETRY_BACKOFF.getDelayMillis(attemptCount + 1, self.getRandom());
@@ -607,7 +678,7 @@ final class PartitionRepair {
           sentVersions = listUnregisteredVersions();
         }
         List<ChannelId> channels = needsArchivedChannels ? takeNextPage() : List.of();
-        int omittedCount = channels.isEmpty() ? 0 : archive.channels().size() - channels.size();
+        int omittedCount = channels.isEmpty() ? 0 : archivedChannels.size() - channels.size();
         sendSearch(
             List.of(),
             false,
@@ -640,6 +711,7 @@ final class PartitionRepair {
       Search search =
           new Search(
               scope,
+              shard,
               self.getDescriptor().withChannels(List.of()),
               List.of(),
               randomHopCount,

@@ -10,6 +10,7 @@ import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 import io.balticrelay.protocol.wire.schema.MembershipSchema;
 import java.nio.ByteBuffer;
+import java.util.List;
 
 /**
  * A member's signed candidacy for the root of one scope, valid for one {@link HashChain}.
@@ -17,14 +18,26 @@ import java.nio.ByteBuffer;
  * @param incarnation the candidate's process
  * @param serial orders the certificates of one process
  * @param penalty lowers the candidate's precedence; 0 for a healthy laptop
+ * @param delegates the incarnations that own a directory's shards from index 1; see {@link
+ *     ShardMap}
  */
 @SuppressWarnings("ArrayRecordComponent") // Certificates are compared by their anchors.
 public record RootCertificate(
-    Credential candidate, long incarnation, long serial, int penalty, byte[] signature) {
+    Credential candidate,
+    long incarnation,
+    long serial,
+    int penalty,
+    List<Long> delegates,
+    byte[] signature) {
   private static final String STATEMENT_KIND = "root 1";
 
   static RootCertificate signCertificate(
-      LocalMember self, ChannelId scope, long anchor, long serial, int penalty) {
+      LocalMember self,
+      ChannelId scope,
+      long anchor,
+      long serial,
+      int penalty,
+      List<Long> delegates) {
     Authenticator authenticator = self.getAuthenticator();
     long incarnation = self.getIncarnation();
     return new RootCertificate(
@@ -32,19 +45,27 @@ public record RootCertificate(
         incarnation,
         serial,
         penalty,
+        delegates,
         authenticator.signStatement(
-            STATEMENT_KIND, encodeSubject(scope, anchor, incarnation, serial, penalty)));
+            STATEMENT_KIND, encodeSubject(scope, anchor, incarnation, serial, penalty, delegates)));
   }
 
   private static byte[] encodeSubject(
-      ChannelId scope, long anchor, long incarnation, long serial, int penalty) {
-    return ByteBuffer.allocate(4 * Long.BYTES + Integer.BYTES)
-        .putLong(scope.value())
-        .putLong(anchor)
-        .putLong(incarnation)
-        .putLong(serial)
-        .putInt(penalty)
-        .array();
+      ChannelId scope,
+      long anchor,
+      long incarnation,
+      long serial,
+      int penalty,
+      List<Long> delegates) {
+    ByteBuffer subject =
+        ByteBuffer.allocate((4 + delegates.size()) * Long.BYTES + Integer.BYTES)
+            .putLong(scope.value())
+            .putLong(anchor)
+            .putLong(incarnation)
+            .putLong(serial)
+            .putInt(penalty);
+    delegates.forEach(subject::putLong);
+    return subject.array();
   }
 
   static RootCertificate fromProto(MembershipSchema.RootCertificate fields) {
@@ -53,6 +74,7 @@ public record RootCertificate(
         fields.getIncarnation(),
         fields.getSerial(),
         WireReader.requireCount("penalty", fields.getPenalty(), Integer.MAX_VALUE),
+        WireReader.decodePacked(fields.getDelegates(), Shard.MAX_COUNT - 1, WireReader::readLong),
         WireReader.decodeField(
             fields.getSignature(), reader -> reader.readBytes(Credential.SIGNATURE_BYTES)));
   }
@@ -63,6 +85,8 @@ public record RootCertificate(
         .setIncarnation(incarnation)
         .setSerial(serial)
         .setPenalty(penalty)
+        .setDelegates(
+            WireWriter.encodePacked(delegates, (delegate, target) -> target.writeLong(delegate)))
         .setSignature(ByteString.copyFrom(signature))
         .build();
   }
@@ -74,7 +98,7 @@ public record RootCertificate(
   boolean isAuthentic(Authenticator authenticator, ChannelId scope, long anchor) {
     return authenticator.isSignedByMember(
         STATEMENT_KIND,
-        encodeSubject(scope, anchor, incarnation, serial, penalty),
+        encodeSubject(scope, anchor, incarnation, serial, penalty, delegates),
         candidate,
         signature);
   }

@@ -1,5 +1,6 @@
 package io.balticrelay.protocol.membership;
 
+import com.google.protobuf.ByteString;
 import io.balticrelay.protocol.context.StoredValue;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.Identifiers;
@@ -108,6 +109,7 @@ final class RootElection {
     @Nullable HashChain ownChain;
 
     @Nullable ActiveLink nextHop;
+    ByteString delegateDistances = ByteString.EMPTY;
     Proximity proximity = Proximity.DISTANT;
     boolean isCovered;
 
@@ -141,7 +143,10 @@ final class RootElection {
   private long demotedUntilMillis;
   private long serial;
 
-  /** Creates elections that pass each scope whose root has changed to {@code changeListener}. */
+  /**
+   * Creates elections that pass each scope whose root or delegates have changed to {@code
+   * changeListener}.
+   */
   RootElection(
       LocalMember self,
       ActiveView activeView,
@@ -468,6 +473,10 @@ final class RootElection {
   }
 
   private void becomeRoot(Election election) {
+    becomeRoot(election, election.ownChain == null ? List.of() : getDelegates(election.scope));
+  }
+
+  private void becomeRoot(Election election, List<Long> delegates) {
     HashChain chain = new HashChain(election.scope, self.getRandom().nextLong());
     long anchor = chain.getToken(0);
     election.ownChain = chain;
@@ -478,7 +487,7 @@ final class RootElection {
         election,
         new Root(
             RootCertificate.signCertificate(
-                self, election.scope, anchor, ++serial, getOwnPenalty(election.scope)),
+                self, election.scope, anchor, ++serial, getOwnPenalty(election.scope), delegates),
             anchor,
             0,
             anchor));
@@ -492,8 +501,11 @@ final class RootElection {
     if (previous == null || !previous.certificate().isFromSameProcess(root.certificate())) {
       self.incrementCounter(Counter.ROOT_CHANGES);
       election.changeMillis = getTimeMillis();
-      changeListener.accept(election.scope);
+    } else if (previous.certificate().delegates().equals(root.certificate().delegates())) {
+      return;
     }
+    election.delegateDistances = ByteString.EMPTY;
+    changeListener.accept(election.scope);
   }
 
   private void selectNextHops() {
@@ -548,7 +560,7 @@ final class RootElection {
   }
 
   /** Returns {@link Integer#MAX_VALUE} unless the peer of {@code link} has this member's root. */
-  private int getPeerDistance(ChannelId scope, @Nullable ActiveLink link) {
+  int getPeerDistance(ChannelId scope, @Nullable ActiveLink link) {
     ActiveLink.PeerRoot peerRoot = link == null ? null : link.peerRoots.get(scope);
     Election election = elections.get(scope);
     if (link == null || peerRoot == null || election == null || election.root == null) {
@@ -584,17 +596,31 @@ final class RootElection {
     return getPeerDistance(scope, link) < Integer.MAX_VALUE;
   }
 
-  /** Returns the live neighbor outside {@code path} that is closest to the root, or null. */
-  @Nullable ActiveLink findNextHop(ChannelId scope, List<MemberId> path) {
-    ActiveLink best = null;
-    for (ActiveLink link : activeView.getLinks()) {
-      if (getPeerDistance(scope, link) < getPeerDistance(scope, best)
-          && !link.isSuspected()
-          && !path.contains(link.getPeer())) {
-        best = link;
-      }
+  @Nullable RootCertificate findCertificate(ChannelId scope) {
+    Election election = elections.get(scope);
+    return election == null || election.root == null ? null : election.root.certificate();
+  }
+
+  List<Long> getDelegates(ChannelId scope) {
+    RootCertificate certificate = findCertificate(scope);
+    return certificate == null ? List.of() : certificate.delegates();
+  }
+
+  boolean hasSameDelegates(ChannelId scope, ActiveLink link) {
+    ActiveLink.PeerRoot peerRoot = link.peerRoots.get(scope);
+    RootCertificate other = peerRoot == null ? null : peerRoot.certificate();
+    return getDelegates(scope).equals(other == null ? List.of() : other.delegates());
+  }
+
+  /** Signs a new certificate if {@code delegates} differ. This member must be the root. */
+  void setDelegates(ChannelId scope, List<Long> delegates) {
+    if (!delegates.equals(getDelegates(scope))) {
+      becomeRoot(Objects.requireNonNull(elections.get(scope)), delegates);
     }
-    return best;
+  }
+
+  void setDelegateDistances(ChannelId scope, ByteString distances) {
+    Objects.requireNonNull(elections.get(scope)).delegateDistances = distances;
   }
 
   /**
@@ -642,7 +668,8 @@ final class RootElection {
                 root.certificate(),
                 getSilentContacts(election.scope),
                 Scopes.isDirectory(election.scope) ? Proximity.DISTANT : election.proximity,
-                election.isCovered));
+                election.isCovered,
+                election.delegateDistances));
       }
     }
     return beacons;
@@ -668,18 +695,21 @@ final class RootElection {
   }
 
   private int getOwnDistance(Election election) {
-    if (election.ownChain != null) {
-      return 0;
-    }
+    return election.ownChain != null
+        ? 0
+        : extendDistance(election.scope, getPeerDistance(election.scope, election.nextHop));
+  }
+
+  /** Returns the length of a route through this member and a neighbor at {@code peerDistance}. */
+  int extendDistance(ChannelId scope, int peerDistance) {
+    Election election = Objects.requireNonNull(elections.get(scope));
     PeerDescriptor own = self.getDescriptor();
     long hopDistance =
         (own.isLaptop() ? 1L : PHONE_DISTANCE)
             + (own.isSymmetric() || (isLastResort() && !election.isCovered)
                 ? UNRELIABLE_DISTANCE
                 : 0);
-    return (int)
-        Math.min(
-            Beacon.MAX_DISTANCE, getPeerDistance(election.scope, election.nextHop) + hopDistance);
+    return (int) Math.min(Beacon.MAX_DISTANCE, peerDistance + hopDistance);
   }
 
   /** Returns the root of {@code scope}: this member if it knows no other. */

@@ -12,8 +12,8 @@ import io.balticrelay.protocol.wire.schema.MembershipSchema;
 import java.util.List;
 
 /**
- * Travels to the root of {@code directory}, and registers its origin at that {@link
- * ChannelDirectory}.
+ * Travels to the owner of {@code shard} in {@code directory}, and registers its origin at that
+ * {@link ChannelDirectory}.
  *
  * @param path the members that have sent the frame, from the origin on
  * @param randomHopCount the leading hops that are random, to get around a member that drops
@@ -23,6 +23,7 @@ import java.util.List;
  */
 public record Search(
     ChannelId directory,
+    Shard shard,
     PeerDescriptor origin,
     List<MemberId> path,
     int randomHopCount,
@@ -77,6 +78,7 @@ public record Search(
                         WireReader::readLong)));
     return new Search(
         new ChannelId(fields.getDirectory()),
+        Shard.fromFields(fields.getShardIndex(), fields.getMaxShardIndex()),
         PeerDescriptor.fromProto(fields.getOrigin()).withChannels(List.of()),
         Paths.decodePath(fields.getPath()),
         WireReader.requireCount("random_hop_count", fields.getRandomHopCount(), Paths.MAX_LENGTH),
@@ -98,6 +100,7 @@ public record Search(
   Search withPath(List<MemberId> extendedPath, List<Query> unansweredQueries) {
     return new Search(
         directory,
+        shard,
         origin,
         extendedPath,
         randomHopCount,
@@ -117,6 +120,8 @@ public record Search(
     MembershipSchema.Search.Builder fields =
         MembershipSchema.Search.newBuilder()
             .setDirectory(directory.value())
+            .setShardIndex(shard.index())
+            .setMaxShardIndex(shard.count() - 1)
             .setOrigin(origin.toProto())
             .setPath(Paths.encodePath(path))
             .setRandomHopCount(randomHopCount)

@@ -25,6 +25,7 @@ import java.util.List;
  */
 public record SearchReply(
     ChannelId directory,
+    Shard shard,
     List<MemberId> path,
     boolean isConclusive,
     boolean isFull,
@@ -61,6 +62,7 @@ public record SearchReply(
                     entry.getArchiveId()));
     return new SearchReply(
         new ChannelId(fields.getDirectory()),
+        Shard.fromFields(fields.getShardIndex(), fields.getMaxShardIndex()),
         Paths.decodePath(fields.getPath()),
         fields.getIsConclusive(),
         fields.getIsFull(),
@@ -81,6 +83,8 @@ public record SearchReply(
     MembershipSchema.SearchReply.Builder fields =
         MembershipSchema.SearchReply.newBuilder()
             .setDirectory(directory.value())
+            .setShardIndex(shard.index())
+            .setMaxShardIndex(shard.count() - 1)
             .setPath(Paths.encodePath(path))
             .setIsConclusive(isConclusive)
             .setIsFull(isFull)

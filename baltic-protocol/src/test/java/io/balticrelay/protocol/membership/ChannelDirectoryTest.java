@@ -35,6 +35,13 @@ class ChannelDirectoryTest {
         .toList();
   }
 
+  /**
+   * Gives {@code channel} the leading byte of {@link #CHANNEL}, so that no split separates them.
+   */
+  private static ChannelId moveToShardOfChannel(ChannelId channel) {
+    return new ChannelId((CHANNEL.value() & (-1L << 56)) | (channel.value() >>> 8));
+  }
+
   private static void registerArchives(TestMember member, List<ChannelId> channels) {
     member.membership.setArchivedChannels(channels);
     member.membership.setArchiveVersions(
@@ -47,7 +54,9 @@ class ChannelDirectoryTest {
     List<TestMember> largeArchivers = members.subList(32, 40);
     for (TestMember member : largeArchivers) {
       member.membership.setArchivedChannels(
-          createChannels("c" + member.id, Search.Archive.MAX_CHANNEL_COUNT));
+          createChannels("c" + member.id, Search.Archive.MAX_CHANNEL_COUNT).stream()
+              .map(ChannelDirectoryTest::moveToShardOfChannel)
+              .toList());
     }
     network.runFor(15_000);
     TestMember first = members.get(0);

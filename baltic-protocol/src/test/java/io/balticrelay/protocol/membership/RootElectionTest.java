@@ -154,7 +154,8 @@ class RootElectionTest {
   /** Returns a beacon that {@code signer} has signed, with the lowest penalty. */
   private static Beacon createBeacon(TestMember signer, Credential candidate) {
     RootCertificate signed =
-        RootCertificate.signCertificate(new LocalMember(signer.ports, LAPTOP), ALPHA, 1, 1, 0);
+        RootCertificate.signCertificate(
+            new LocalMember(signer.ports, LAPTOP), ALPHA, 1, 1, 0, List.of());
     return new Beacon(
         ALPHA,
         1,
@@ -162,7 +163,7 @@ class RootElectionTest {
         1,
         0,
         true,
-        new RootCertificate(candidate, signed.incarnation(), 1, 0, signed.signature()));
+        new RootCertificate(candidate, signed.incarnation(), 1, 0, List.of(), signed.signature()));
   }
 
   private static long computeRank(TestMember member) {

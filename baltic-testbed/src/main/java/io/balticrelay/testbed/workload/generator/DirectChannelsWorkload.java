@@ -13,11 +13,14 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
 
-/** Generates {@link Scenario#DIRECT_CHANNELS} and {@link Scenario#DIRECT_CHANNELS_BUSY}. */
+/** Generates {@link Scenario#DIRECT_CHANNELS} and the scenarios that add busy channels to it. */
 final class DirectChannelsWorkload {
   private static final int DIRECT_CHANNELS_PER_DEVICE = 24;
   private static final int JOBS_PER_DEVICE = 6;
   private static final double POSTS_PER_DEVICE_SECOND = 30.0 / 3_600;
+  private static final int STORM_DIRECT_CHANNELS_PER_DEVICE = 6;
+  private static final int STORM_JOBS_PER_DEVICE = 2;
+  private static final double STORM_BUSY_POSTS_PER_DEVICE_SECOND = 90.0 / 3_600;
   private static final double MIN_SESSION_SECONDS = 30;
   private static final double MIN_ABSENCE_SECONDS = 10;
   private static final double MEAN_ABSENCE_SECONDS = 950;
@@ -26,6 +29,7 @@ final class DirectChannelsWorkload {
   private static final int MAX_DRAW_COUNT = 100;
 
   private final boolean hasBusyChannels;
+  private final boolean isStorm;
   private final Random random;
   private final Population population;
   private final double durationSeconds;
@@ -36,7 +40,8 @@ final class DirectChannelsWorkload {
   private record SmallChannel(String name, List<Member> followers) {}
 
   DirectChannelsWorkload(Scenario scenario, GeneratorOptions options) {
-    hasBusyChannels = scenario == Scenario.DIRECT_CHANNELS_BUSY;
+    hasBusyChannels = scenario != Scenario.DIRECT_CHANNELS;
+    isStorm = scenario == Scenario.STORM;
     random = new Random(options.seed());
     population = new Population(options, random);
     durationSeconds = options.durationSeconds().orElse(scenario.defaultSeconds);
@@ -52,8 +57,9 @@ final class DirectChannelsWorkload {
       population.getMembers().forEach(member -> member.channels.clear());
     }
     addChannels("crew", 1, 3, 12);
-    addChannels("job", JOBS_PER_DEVICE, 3, 6);
-    addChannels("direct", DIRECT_CHANNELS_PER_DEVICE, 2, 2);
+    addChannels("job", isStorm ? STORM_JOBS_PER_DEVICE : JOBS_PER_DEVICE, 3, 6);
+    addChannels(
+        "direct", isStorm ? STORM_DIRECT_CHANNELS_PER_DEVICE : DIRECT_CHANNELS_PER_DEVICE, 2, 2);
     for (Member member : population.getMembers()) {
       if (member.isPhone()) {
         scheduleSessions(member);
@@ -136,7 +142,13 @@ final class DirectChannelsWorkload {
 
   private void scheduleBusyPosts(String name) {
     List<Member> followers = population.shuffleMembers(member -> member.channels.contains(name));
+    double postsPerSecond =
+        isStorm
+            ? STORM_BUSY_POSTS_PER_DEVICE_SECOND
+                * population.getMembers().size()
+                / population.getChannelNames().size()
+            : Population.CHANNEL_POSTS_PER_SECOND;
     new ChannelTraffic(builder.resolveChannel(name), followers, () -> Script.MESSAGE_BYTES, random)
-        .schedulePosts(script, Population.CHANNEL_POSTS_PER_SECOND);
+        .schedulePosts(script, postsPerSecond);
   }
 }

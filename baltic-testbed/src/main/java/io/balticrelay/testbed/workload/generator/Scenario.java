@@ -94,7 +94,14 @@ public enum Scenario {
   DIRECT_CHANNELS(600),
 
   /** {@code direct-channels}, with the three channels of {@code steady} but not their history. */
-  DIRECT_CHANNELS_BUSY(600);
+  DIRECT_CHANNELS_BUSY(600),
+
+  /**
+   * {@code direct-channels-busy} with 6 channels of two followers and 2 of 3 to 6 for each device.
+   * The busy channels bring the fleet to 120 posts per device and hour: 2,000 a second at 60,000
+   * devices.
+   */
+  STORM(120);
 
   final double defaultSeconds;
 

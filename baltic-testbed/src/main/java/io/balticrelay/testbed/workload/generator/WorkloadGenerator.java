@@ -55,7 +55,7 @@ public final class WorkloadGenerator {
       case MORNING, MORNING_FAULTS, MORNING_SATELLITE ->
           new MorningWorkload(scenario, options).buildWorkload();
       case SCARCE_RELAYS -> new ScarceRelaysWorkload(options).buildWorkload();
-      case DIRECT_CHANNELS, DIRECT_CHANNELS_BUSY ->
+      case DIRECT_CHANNELS, DIRECT_CHANNELS_BUSY, STORM ->
           new DirectChannelsWorkload(scenario, options).buildWorkload();
       default -> new WorkloadGenerator(scenario, options).buildWorkload();
     };
