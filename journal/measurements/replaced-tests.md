@@ -2020,3 +2020,8 @@ index 55f8033d..0fc0dbbf 100644
 
 Its 131,072 archives no longer fill a directory, which now splits. They get the leading byte of the followed channel's id, so that they fill its shard at any
 shard count. The assertions and times are unchanged.
+
+## `BeaconReplayTest`
+
+Members no longer store expired roots, so no test can delete that record. The case in which 180 members lacked it is deleted. The one in which all lack it, formerly an
+expected failure, keeps its restarts, times and assertion.

@@ -2,14 +2,29 @@
 
 Found by a model that read the code. In a test of 200 members, a faulty one replayed both roots' beacons and dropped all searches, and new crews did not meet.
 
-**Cause.** A token proves that the root was alive once. Only members that had seen the root expire knew better, and they forgot it at a restart and told nobody.
+**Cause.** A token proves that the root was alive once, not that it is alive.
 
-**Fix.** A member stores the last beacon of each expired directory root. It answers a beacon that is over ten counters earlier, or of an earlier certificate, with
-that one. The receiver verifies and spreads it like any other, so the replay no longer advances the counter and the root expires again. The format is unchanged.
+**First fix, now deleted.** Members stored the last beacon of each expired root, and answered an earlier one with it. That failed if the whole fleet had stopped together with both roots.
 
-**Cost.** One write of up to 4 KB when a directory's root expires.
+**Options.** Only the last was built.
 
-**Limit.** One correct member must have seen the root expire, and still have it among its eight latest. If the whole fleet stops together with both roots, nobody has.
-Closing that needs a signed answer to a fresh challenge, which is not built. A timestamp in the certificate would depend on clocks, which may be wrong.
+| Option | Why not |
+| --- | --- |
+| A timestamp in the certificate | Clocks may be wrong. |
+| Flood a nonce that the root must sign | Thousands of members would flood at once. Any rule that suppresses them can be triggered with recorded nonces. |
+| Flood a signed accusation | Among 60,000 members one always has a bad link, so roots would change without end. |
+| Accept a root only from two neighbors | It does not spread through a large, sparse overlay. |
+| **Each member probes for itself, and only if its own searches or a neighbor's probes fail** | |
 
-**Tests.** `BeaconReplayTest`, with all members restarted, and with most of them lacking the stored beacons. The limit, in which all lack them, is an expected failure there.
+**Fix.** `RootMonitor`. With a live root, the first neighbor that gets a reply, or forwards one, ends the spread. With a dead one it reaches everybody, and a member rejects the
+root once at most one neighbor disagrees. The rejection names the member, not the process, since the recording may cover several.
+
+A rejection can be wrong, if all replies of a live root are lost. A member could then elect itself and conclude from an empty table that it is alone: a stall would become a false
+`caughtUp`. So a root is inconclusive while it, or two of its neighbors, reject another, and a rejection ends after 20 s.
+
+**Limit.** Replies are not signed. A member that forges them, instead of dropping searches, is not detected, with or without a replay.
+
+**Tests.** `BeaconReplayTest`, whose expected failure now passes, also with network seeds 2 to 10.
+
+**A second bug.** The probes changed the timing of `OverlayTest.deputiesMerge...`, which then failed. The member that had merged two components released that link as surplus
+10 s later, and the deputies had to merge them again. Before the change, 1 of 16 seeds failed in the same way. Such a link is now kept, as that of a FORWARDJOIN is.

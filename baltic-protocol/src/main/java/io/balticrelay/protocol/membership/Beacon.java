@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * @param silentContacts in a directory's scope, the contacts that do not reply to the root
  * @param isCovered whether the sender needs no counter, neither for itself nor for a neighbor
  * @param delegateDistances the sender's distance to each delegate of the certificate, or none
+ * @param isUnanswered whether a directory's root does not reply to the sender's {@link RootMonitor}
+ * @param hasRejectedRoot whether the sender has lately rejected such a root
  */
 public record Beacon(
     ChannelId scope,
@@ -34,7 +36,9 @@ public record Beacon(
     List<InetSocketAddress> silentContacts,
     Proximity proximity,
     boolean isCovered,
-    ByteString delegateDistances) {
+    ByteString delegateDistances,
+    boolean isUnanswered,
+    boolean hasRejectedRoot) {
   /** How the sender would notice the loss of the root without counters. */
   public enum Proximity {
     /** It would not. */
@@ -68,7 +72,9 @@ public record Beacon(
         List.of(),
         Proximity.DISTANT,
         false,
-        ByteString.EMPTY);
+        ByteString.EMPTY,
+        false,
+        false);
   }
 
   Beacon withoutCertificate() {
@@ -83,7 +89,9 @@ public record Beacon(
         silentContacts,
         proximity,
         isCovered,
-        delegateDistances);
+        delegateDistances,
+        isUnanswered,
+        hasRejectedRoot);
   }
 
   /** Returns all that this beacon says except for the counter and the certificate. */
@@ -99,7 +107,9 @@ public record Beacon(
         silentContacts,
         proximity,
         isCovered,
-        delegateDistances);
+        delegateDistances,
+        isUnanswered,
+        hasRejectedRoot);
   }
 
   static Beacon fromProto(MembershipSchema.Beacon fields) {
@@ -116,7 +126,9 @@ public record Beacon(
         WireReader.decodeAddresses(fields.getSilentContacts(), ContactSearch.MAX_REPORTED_COUNT),
         WireReader.decodeEnum(fields.getProximity(), Proximity.values()),
         fields.getIsCovered(),
-        fields.getDelegateDistances());
+        fields.getDelegateDistances(),
+        fields.getIsUnanswered(),
+        fields.getHasRejectedRoot());
   }
 
   MembershipSchema.Beacon toProto() {
@@ -130,7 +142,9 @@ public record Beacon(
             .setIsDiscovering(!isDiscoveryComplete)
             .setProximity(WireWriter.encodeEnum(proximity))
             .setIsCovered(isCovered)
-            .setDelegateDistances(delegateDistances);
+            .setDelegateDistances(delegateDistances)
+            .setIsUnanswered(isUnanswered)
+            .setHasRejectedRoot(hasRejectedRoot);
     if (certificate != null) {
       fields.setCertificate(certificate.toProto());
     }

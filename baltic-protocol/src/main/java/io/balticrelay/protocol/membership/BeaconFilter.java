@@ -66,7 +66,6 @@ final class BeaconFilter {
       SentBeacon sent = sentBeacons.get(beacon.scope());
       boolean wasCertified =
           sent != null && sent.hasCertificate && sent.route.anchor() == beacon.anchor();
-      // At the peer, the beacon of an expired directory may have replaced the certificate.
       boolean isDirectory = Scopes.isDirectory(beacon.scope());
       boolean isCertified =
           !hasSameAnchor && (isDirectory || (!wasCertified && ++certificateCount <= maxCount));

@@ -65,6 +65,7 @@ final class ChannelDirectory {
   private Shard shard = Shard.ALL;
 
   private boolean isOwner = true;
+  private boolean isProvisional;
 
   /** When this member last became the owner of {@link #shard}. */
   private long ownershipMillis = Long.MIN_VALUE / 2;
@@ -105,7 +106,8 @@ final class ChannelDirectory {
   }
 
   private boolean isStable(long minMillis) {
-    return election.isStable(scope, minMillis)
+    return !isProvisional
+        && election.isStable(scope, minMillis)
         && self.getTimeMillis() - ownershipMillis >= minMillis;
   }
 
@@ -399,6 +401,7 @@ final class ChannelDirectory {
   }
 
   void onTick() {
+    isProvisional = isOwner && election.isProvisional(scope);
     removeExpiredEntries();
     shards.onTick(Math.max(componentsByChannel.size(), archivedChannelCount));
   }

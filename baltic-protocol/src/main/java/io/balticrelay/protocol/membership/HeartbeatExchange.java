@@ -231,6 +231,7 @@ final class HeartbeatExchange {
     return peerRoot == null
         || !election.hasSameRoot(scope, link)
         || !election.hasSameDelegates(scope, link)
+        || (election.isUnanswered(scope) && !peerRoot.beacon().isUnanswered())
         || (!peerRoot.beacon().isDiscoveryComplete() && isDiscoveryComplete.test(scope));
   }
 
@@ -239,9 +240,6 @@ final class HeartbeatExchange {
     List<Beacon> beacons = new ArrayList<>();
     if (link != null) {
       link.heartbeatMillis = self.getTimeMillis();
-      // These come first, so that the peer records the later beacon of a scope as this member's.
-      beacons.addAll(link.finalBeacons.values());
-      link.finalBeacons.clear();
       beacons.addAll(
           link.beaconFilter.selectBeacons(
               election.createBeacons(link, isDiscoveryComplete),

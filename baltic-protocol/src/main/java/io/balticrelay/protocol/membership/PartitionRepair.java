@@ -72,6 +72,9 @@ final class PartitionRepair {
   /** An entry that has failed this often no longer delays discovery, although attempts continue. */
   private static final int MAX_FAILURE_COUNT = 2;
 
+  /** Later attempts of a search start with random hops. */
+  private static final int DIRECT_ATTEMPT_COUNT = 2;
+
   private static final int PROBE_INTERVAL_MILLIS = 2000;
 
   /**
@@ -306,7 +309,7 @@ final class PartitionRepair {
   }
 
   void onTick() {
-    directories.forEach(directory -> directory.table.onTick());
+    directories.forEach(Directory::onTick);
     if (activeView.hasAliveLink(Scopes.MEMBERSHIP)) {
       probeContacts();
       searchSilentContacts();
@@ -412,6 +415,11 @@ final class PartitionRepair {
           @Override
           public void onLinked(Session session) {
             activeView.recordOrigin(session, LinkOrigin.PARTITION_REPAIR);
+            ActiveLink link = activeView.findLink(session);
+            // It may stay the only link between two former components of a channel.
+            if (link != null && purpose == Offer.Purpose.MERGE && !route.member().isPublic()) {
+              link.retainUntil(Long.MAX_VALUE);
+            }
           }
 
           @Override
@@ -504,11 +512,21 @@ final class PartitionRepair {
 
   void onSearchReply(Session sender, SearchReply reply) {
     Directory directory = findDirectory(reply.directory());
-    if (directory != null
-        && activeView.routeReply(sender, reply.path(), reply)
+    if (directory == null) {
+      return;
+    } else if (reply.path().indexOf(election.getRoot(directory.scope)) > 0) {
+      directory.monitor.recordReply();
+    }
+    if (activeView.routeReply(sender, reply.path(), reply)
         && reply.shard().count() == directory.clients.size()) {
       directory.clients.get(reply.shard().index()).onReply(reply);
     }
+  }
+
+  private int drawRandomHopCount(int attemptCount) {
+    return attemptCount < DIRECT_ATTEMPT_COUNT
+        ? 0
+        : self.getRandom().nextInt(Search.MAX_RANDOM_HOP_COUNT + 1);
   }
 
   private @Nullable Directory findDirectory(ChannelId scope) {
@@ -519,6 +537,7 @@ final class PartitionRepair {
   private final class Directory {
     final ChannelId scope;
     final ChannelDirectory table;
+    final RootMonitor monitor;
 
     /** One for each shard. */
     final List<DirectoryClient> clients = new ArrayList<>(1);
@@ -528,7 +547,30 @@ final class PartitionRepair {
     Directory(ChannelId scope) {
       this.scope = scope;
       table = new ChannelDirectory(scope, self, activeView, passiveView, election);
-      clients.add(new DirectoryClient(scope, Shard.ALL, table));
+      monitor = new RootMonitor(scope, self, activeView, election, this::sendProbe);
+      clients.add(new DirectoryClient(this, Shard.ALL));
+    }
+
+    void onTick() {
+      table.onTick();
+      monitor.onTick();
+    }
+
+    /** The directory's own scope is in the root's shard, and has no other component. */
+    private void sendProbe(int attemptCount) {
+      List<Search.Query> queries =
+          List.of(new Search.Query(scope, election.getRoot(scope), List.of()));
+      table.handleSearch(
+          new Search(
+              scope,
+              clients.get(0).shard,
+              self.getDescriptor().withChannels(List.of()),
+              List.of(),
+              drawRandomHopCount(attemptCount),
+              false,
+              queries,
+              List.of(),
+              Search.Archive.NONE));
     }
 
     DirectoryClient getClient(ChannelId channel) {
@@ -538,6 +580,7 @@ final class PartitionRepair {
     /** Registers again at each shard whose range or owner is new. */
     void onShardsChanged() {
       table.onShardsChanged();
+      monitor.recordReply();
       RootCertificate previous = root;
       root = Objects.requireNonNull(election.findCertificate(scope));
       List<Long> delegates = root.delegates();
@@ -545,7 +588,7 @@ final class PartitionRepair {
         previous = null;
         clients.clear();
         for (int index = 0; index <= delegates.size(); index++) {
-          clients.add(new DirectoryClient(scope, new Shard(index, delegates.size() + 1), table));
+          clients.add(new DirectoryClient(this, new Shard(index, delegates.size() + 1)));
         }
       }
       for (int index = 0; index < clients.size(); index++) {
@@ -563,7 +606,7 @@ final class PartitionRepair {
   private final class DirectoryClient {
     private final ChannelId scope;
     private final Shard shard;
-    private final ChannelDirectory table;
+    private final Directory directory;
     private final Registration archiveRegistration = new Registration();
     private final Set<ChannelId> withdrawnChannels = new LinkedHashSet<>();
     private List<ChannelId> archivedChannels = List.of();
@@ -578,10 +621,10 @@ final class PartitionRepair {
     /** The retries of many channels share frames, which a congested member could not afford. */
     private long nextRetryMillis;
 
-    DirectoryClient(ChannelId scope, Shard shard, ChannelDirectory table) {
-      this.scope = scope;
+    DirectoryClient(Directory directory, Shard shard) {
+      this.scope = directory.scope;
       this.shard = shard;
-      this.table = table;
+      this.directory = directory;
     }
 
     void restartRegistrations() {
@@ -706,21 +749,22 @@ final class PartitionRepair {
         int attemptCount,
         Search.Archive sentArchive) {
       self.incrementCounter(Counter.SEARCHES_SENT);
-      int randomHopCount =
-          attemptCount < 2 ? 0 : self.getRandom().nextInt(Search.MAX_RANDOM_HOP_COUNT + 1);
+      if (attemptCount >= DIRECT_ATTEMPT_COUNT) {
+        directory.monitor.requestProbe();
+      }
       Search search =
           new Search(
               scope,
               shard,
               self.getDescriptor().withChannels(List.of()),
               List.of(),
-              randomHopCount,
+              drawRandomHopCount(attemptCount),
               acceptsNearbyCarriers,
               queries,
               new ArrayList<>(withdrawnChannels),
               sentArchive);
       withdrawnChannels.clear();
-      SearchReply reply = table.handleSearch(search);
+      SearchReply reply = directory.table.handleSearch(search);
       if (reply != null) {
         onReply(reply);
       }

@@ -1,7 +1,6 @@
 package io.balticrelay.protocol.membership;
 
 import com.google.protobuf.ByteString;
-import io.balticrelay.protocol.context.StoredValue;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.Identifiers;
 import io.balticrelay.protocol.identity.MemberId;
@@ -12,12 +11,10 @@ import io.balticrelay.protocol.overlay.CongestionLevel;
 import io.balticrelay.protocol.overlay.NatType;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
 import io.balticrelay.protocol.port.Counter;
-import io.balticrelay.protocol.wire.WireReader;
-import io.balticrelay.protocol.wire.WireWriter;
-import io.balticrelay.protocol.wire.schema.MembershipSchema;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,8 +36,7 @@ import org.jspecify.annotations.Nullable;
  * <p>In a small channel every member has a {@link Proximity} that shows it the root's loss. They
  * are then <i>covered</i> and get no counter, so the channel adds nothing to heartbeats.
  *
- * <p>A faulty member can replay a dead root's beacons. Members therefore store the last beacon of
- * each expired directory, and answer a much earlier one with it, which ends the replay's progress.
+ * <p>A faulty member can replay a dead root's beacons. {@link RootMonitor} detects that.
  */
 final class RootElection {
   /** How long a counter may be overdue. */
@@ -68,10 +64,8 @@ final class RootElection {
 
   private static final int MAX_EXPIRED_COUNT = 8;
 
-  private static final String STATE_KEY = "expired-roots";
-
-  /** A correct neighbor's counter is not this far behind, even on an idle link. */
-  private static final int MAX_COUNTER_LAG = 10;
+  /** Long enough to join all components, and short enough for a root that was alive after all. */
+  private static final int REJECTION_MILLIS = 20_000;
 
   // Routes to a root avoid the members that leave often, are congested, or are hard to reach.
   private static final int PHONE_DISTANCE = 4;
@@ -85,16 +79,9 @@ final class RootElection {
       return serial > other.certificate.serial()
           || (anchor == other.anchor && counter > other.counter);
     }
-
-    /** Returns false for the entry that only marks a certificate as superseded. */
-    boolean hasToken() {
-      return token != 0;
-    }
-
-    Beacon toBeacon(ChannelId scope) {
-      return new Beacon(scope, anchor, counter, token, Beacon.MAX_DISTANCE, false, certificate);
-    }
   }
+
+  private record Rejection(ChannelId scope, MemberId root) {}
 
   private static final class Election {
     final ChannelId scope;
@@ -112,6 +99,7 @@ final class RootElection {
     ByteString delegateDistances = ByteString.EMPTY;
     Proximity proximity = Proximity.DISTANT;
     boolean isCovered;
+    boolean isUnanswered;
 
     // What the neighbors reported until the last tick.
     int adjacentPeerCount;
@@ -136,7 +124,7 @@ final class RootElection {
   private final Predicate<MemberId> isRevoked;
   private final Consumer<ChannelId> changeListener;
   private final Map<ChannelId, Election> elections = new LinkedHashMap<>();
-  private final StoredValue storedExpiredRoots;
+  private final Map<Rejection, Long> rejectionEndMillis = new HashMap<>(0);
   private List<InetSocketAddress> ownSilentContacts = List.of();
   private long joinMillis;
   private long certificateMillis;
@@ -157,33 +145,6 @@ final class RootElection {
     this.isRevoked = isRevoked;
     this.changeListener = changeListener;
     Scopes.DIRECTORIES.forEach(scope -> elections.put(scope, new Election(scope, getTimeMillis())));
-    storedExpiredRoots = StoredValue.createVersioned(self, STATE_KEY, this::writeExpiredRoots);
-    List<Beacon> stored =
-        StoredValue.readVersioned(self.getStore(), STATE_KEY, RootElection::readBeacons);
-    for (Beacon beacon : stored == null ? List.<Beacon>of() : stored) {
-      Election election = elections.get(beacon.scope());
-      RootCertificate certificate = beacon.certificate();
-      if (election != null && certificate != null) {
-        election.expiredRoots.add(
-            new Root(certificate, beacon.anchor(), beacon.counter(), beacon.token()));
-      }
-    }
-  }
-
-  private static List<Beacon> readBeacons(WireReader reader) {
-    return reader.readList(
-        Scopes.DIRECTORIES.size() * MAX_EXPIRED_COUNT,
-        entry -> Beacon.fromProto(entry.readProto(MembershipSchema.Beacon.parser())));
-  }
-
-  private void writeExpiredRoots(WireWriter writer) {
-    List<Beacon> beacons = new ArrayList<>();
-    for (ChannelId scope : Scopes.DIRECTORIES) {
-      Objects.requireNonNull(elections.get(scope))
-          .expiredRoots
-          .forEach(root -> beacons.add(root.toBeacon(scope)));
-    }
-    writer.writeList(beacons, (beacon, target) -> target.writeProto(beacon.toProto()));
   }
 
   /** Adds and removes the elections of this member's channels. */
@@ -213,7 +174,7 @@ final class RootElection {
     if (self.getCongestion().getLevel() == CongestionLevel.OVERLOADED) {
       demotedUntilMillis = nowMillis + DEMOTION_MILLIS;
     }
-    storedExpiredRoots.flush();
+    rejectionEndMillis.values().removeIf(endMillis -> endMillis <= nowMillis);
     selectNextHops();
     for (Election election : elections.values()) {
       Root root = election.root;
@@ -316,8 +277,11 @@ final class RootElection {
     }
     Root candidate = new Root(certificate, beacon.anchor(), beacon.counter(), beacon.token());
     boolean isAcceptable =
-        !certificate.getMember().equals(self.getId()) && !isExpired(election, candidate);
-    recordReplay(election, link, candidate);
+        !certificate.getMember().equals(self.getId())
+            && !isExpired(election, candidate)
+            && (isRootLink(link, certificate)
+                || !rejectionEndMillis.containsKey(
+                    new Rejection(election.scope, certificate.getMember())));
     if (current != null && !replacesRoot(election.scope, candidate, current)) {
       if (election.ownChain != null
           || certificate.isFromSameProcess(current.certificate())
@@ -349,18 +313,44 @@ final class RootElection {
     return true;
   }
 
-  /** If {@code candidate} is long outdated, the next heartbeat on {@code link} proves it. */
-  private static void recordReplay(Election election, ActiveLink link, Root candidate) {
-    for (Root expired : election.expiredRoots) {
-      if (Scopes.isDirectory(election.scope)
-          && expired.hasToken()
-          && expired.certificate().isFromSameProcess(candidate.certificate())
-          && expired.isLaterThan(candidate)
-          && (expired.anchor() != candidate.anchor()
-              || expired.counter() > candidate.counter() + MAX_COUNTER_LAG)) {
-        link.finalBeacons.put(election.scope, expired.toBeacon(election.scope));
+  /** Sets {@link Beacon#isUnanswered}. */
+  void setUnanswered(ChannelId scope, boolean isUnanswered) {
+    Objects.requireNonNull(elections.get(scope)).isUnanswered = isUnanswered;
+  }
+
+  boolean isUnanswered(ChannelId scope) {
+    return Objects.requireNonNull(elections.get(scope)).isUnanswered;
+  }
+
+  /**
+   * Ignores the beacons of all of the root's processes for a while, unless it sends them itself.
+   */
+  void rejectRoot(ChannelId scope) {
+    rejectionEndMillis.put(
+        new Rejection(scope, getRoot(scope)), getTimeMillis() + REJECTION_MILLIS);
+    becomeRoot(Objects.requireNonNull(elections.get(scope)));
+  }
+
+  private boolean hasRejectedRoot(ChannelId scope) {
+    return !rejectionEndMillis.isEmpty()
+        && rejectionEndMillis.keySet().stream().anyMatch(each -> each.scope().equals(scope));
+  }
+
+  /**
+   * Returns whether the root may owe its election to a rejection. The rejected one may be alive,
+   * and have the registrations of its neighbors.
+   */
+  boolean isProvisional(ChannelId scope) {
+    int rejectionCount = 0;
+    int peerCount = 0;
+    for (ActiveLink link : activeView.getLinks()) {
+      ActiveLink.PeerRoot peerRoot = link.peerRoots.get(scope);
+      if (peerRoot != null && !link.isSuspected()) {
+        peerCount++;
+        rejectionCount += peerRoot.beacon().hasRejectedRoot() ? 1 : 0;
       }
     }
+    return hasRejectedRoot(scope) || rejectionCount >= (peerCount == 1 ? 1 : 2);
   }
 
   /** Two neighbors must agree, unless there is only one, so that a faulty one deposes no root. */
@@ -457,9 +447,6 @@ final class RootElection {
       election.expiredRoots.removeFirst();
     }
     election.expiredRoots.add(root);
-    if (Scopes.isDirectory(election.scope) && root.hasToken()) {
-      storedExpiredRoots.markDirty();
-    }
   }
 
   private static boolean isExpired(Election election, Root candidate) {
@@ -669,7 +656,9 @@ final class RootElection {
                 getSilentContacts(election.scope),
                 Scopes.isDirectory(election.scope) ? Proximity.DISTANT : election.proximity,
                 election.isCovered,
-                election.delegateDistances));
+                election.delegateDistances,
+                election.isUnanswered,
+                hasRejectedRoot(election.scope)));
       }
     }
     return beacons;

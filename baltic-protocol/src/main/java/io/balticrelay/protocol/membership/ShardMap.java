@@ -77,7 +77,7 @@ final class ShardMap {
         if (isRoot
             ? delegates.contains(getIncarnation(link))
             : link.getPeer().equals(election.getRoot(scope))) {
-          link.retainedUntilMillis = nowMillis + RETAIN_MILLIS;
+          link.retainUntil(nowMillis + RETAIN_MILLIS);
         }
       }
     }
