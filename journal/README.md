@@ -100,6 +100,7 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [Saving, replicas and an author's own feed](decisions/saving-and-replicas.md)
 - [The segment log: damage, offsets and shared history](decisions/segment-log.md)
 - [Comparing large sets](decisions/set-reconciliation.md)
+- [Directories are sharded among the root's neighbors](decisions/sharded-directories.md)
 - [One statement of saved lengths for all naming channels](decisions/shared-saved-lengths.md)
 - [Small probes for silent contacts, and timeouts for long paths](decisions/silent-contacts-and-long-paths.md)
 - [A CPU budget in the simulator](decisions/simulated-cpu.md)
