@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Prints the latencies and the CPU time of five nodes at a constant post rate.
+"""Prints the latencies and the CPU time of five nodes at one post rate, or at several in turn.
 
 $BALTIC is the launcher. Three laptops and two phones follow every channel, on links without delay
 or loss. Four of them post. Authors and channels have Zipf distributions. A rate is sustained if the
@@ -24,10 +24,25 @@ RAMP_S = 5
 DRAIN_S = 5
 
 
+def get_rate(arguments: argparse.Namespace, time_s: float) -> float:
+    return float(arguments.rates[max(0, int(time_s - RAMP_S) // arguments.duration_s)])
+
+
+def print_timeline(arguments: argparse.Namespace, timeline: list[dict[str, Any]]) -> None:
+    """Prints the goodput and the latencies of the posts that were made in each interval."""
+    interval_s = timeline[1]["t"] - timeline[0]["t"]
+    for row in timeline:
+        if row["t"] >= RAMP_S and "post" in row["events"]:
+            live = row["live_delivery_ms"]
+            print(f"t {row['t']:3.0f} s | offered {get_rate(arguments, row['t']):.0f}/s |",
+                  f"saved {row['save_ms']['count'] / interval_s:.0f}/s |",
+                  f"live p50 {live['p50']:.0f} p99 {live['p99']:.0f} ms")
+
+
 def create_workload(arguments: argparse.Namespace) -> list[dict[str, Any]]:
     generator = random.Random(arguments.seed)
     channels = [f"c{index}" for index in range(arguments.channel_count)]
-    end_s = RAMP_S + arguments.duration_s
+    end_s = RAMP_S + arguments.duration_s * len(arguments.rates)
     records: list[dict[str, Any]] = [
         dict(type="workload", version=1, name="post-rate", seed=arguments.seed,
              duration_s=end_s + DRAIN_S)]
@@ -36,7 +51,7 @@ def create_workload(arguments: argparse.Namespace) -> list[dict[str, Any]]:
                         "channels": channels, "online": True, "synced_until_s": 0})
     channel_weights = [1 / rank for rank in range(1, len(channels) + 1)]
     time_s = 0.0
-    while (time_s := time_s + generator.expovariate(arguments.rate)) < end_s:
+    while (time_s := time_s + generator.expovariate(get_rate(arguments, time_s))) < end_s:
         # The rate rises linearly at first, while the JVMs compile the data path.
         if generator.random() < time_s / RAMP_S:
             author = generator.choices(range(len(DEVICES)), AUTHOR_WEIGHTS)[0]
@@ -49,7 +64,8 @@ def create_workload(arguments: argparse.Namespace) -> list[dict[str, Any]]:
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--out", type=Path, required=True, dest="output_directory")
-    parser.add_argument("--rate", type=float, required=True, help="posts a second")
+    parser.add_argument("--rate", type=float, nargs="+", required=True, dest="rates",
+                        help="posts a second; each rate lasts for --duration-s")
     parser.add_argument("--channels", type=int, default=1, dest="channel_count")
     parser.add_argument("--payload-bytes", type=int, default=1024)
     parser.add_argument("--duration-s", type=int, default=15)
@@ -69,6 +85,7 @@ def main() -> int:
             stdout=log, stderr=log).returncode
     shutil.rmtree(directory / "data", ignore_errors=True)
     report = json.loads((directory / "report.json").read_text())
+    print_timeline(arguments, report["timeline"])
     cpu_ms = report["counters"]["process_cpu_ms"]["total"] / report["post_count"] / len(DEVICES)
     print(*(f"{key} p50 {report[key]['p50']:.0f} p99 {report[key]['p99']:.0f} |"
             for key in ("live_delivery_ms", "save_ms")),
