@@ -11,6 +11,9 @@ public abstract class Transfer {
   public enum Priority {
     /** Completes within a few round trips, and so hardly delays the others. */
     SMALL,
+    /** Set by the scheduler: can meet its deadline, but not behind a larger backlog. */
+    URGENT,
+
     HIGH,
     /** These transfers end together, so that all their sources stay in use. */
     NORMAL,

@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which messages a device requests first, and from whom. */
@@ -90,6 +91,53 @@ class FetchSchedulingTest {
     fleet.advanceTime(2_000);
 
     assertThat(phone.getStatus().isCaughtUp()).isTrue();
+  }
+
+  /** The links carry 3.6 MB in 60 s, and the priority channel has 5 MB. */
+  @ParameterizedTest
+  @CsvSource({"HIGH, 1000, true", "NORMAL, 1000, true", "HIGH, 4500, false"})
+  void fetchesSmallerBacklogFirstIfOnlyThatMeetsItsDeadline(
+      FetchPriority largePriority, int smallCount, boolean isSmallFirst) {
+    storeHistory(OTHER_CHANNEL, 10, 500);
+    storeHistory(CHANNEL, 10, smallCount / 10);
+    phone.service.setPriority(OTHER_CHANNEL, largePriority);
+    linkSlowly(phone);
+    laptops.forEach(laptop -> laptop.findLink(phone).bulkBytesPerMilli = 20);
+
+    fleet.advanceTime(40_000);
+
+    assertThat(phone.getStatus().isCaughtUp()).isEqualTo(isSmallFirst);
+    assertThat(phone.store.openLog(OTHER_CHANNEL).getMessageCount())
+        .isGreaterThan(isSmallFirst ? 500 : 1_500);
+  }
+
+  /** A peer's earlier head looks like a side branch, and 16 later heads evict its evidence. */
+  @Test
+  void requestsEvidenceOfASupersededHeadOnce() {
+    FakeAuthenticator author = FakeAuthenticator.createForIndex(100, fleet.scheduler);
+    List<VerifiedRange> feed = fleet.extendFeed(author, null, 12_000, 1024);
+    FakeFleet.storeRanges(laptops, feed);
+    linkSlowly(phone);
+    laptops.forEach(laptop -> laptop.findLink(phone).bulkBytesPerMilli = 20);
+    fleet.advanceTime(3_000);
+    FeedPosition superseded = feed.get(feed.size() - 2).getEnd();
+    VerifiedRange last = feed.get(feed.size() - 1);
+    laptops
+        .get(0)
+        .findLink(phone)
+        .sendFrame(new IHaveFrame(CHANNEL, List.of(superseded, last.getEnd()), 1, false));
+
+    for (int index = 0; index < 30; index++) {
+      last = fleet.extendFeed(author, last, 1, 1024).get(0);
+      FakeFleet.storeRanges(laptops, List.of(last));
+      IHaveFrame announcement = new IHaveFrame(CHANNEL, List.of(last.getEnd()), 1, false);
+      laptops.forEach(laptop -> laptop.findLink(phone).sendFrame(announcement));
+      fleet.advanceTime(5_000);
+    }
+
+    assertThat(phone.findLink(laptops.get(0)).getSentFrames(PreviewRequestFrame.class))
+        .filteredOn(request -> superseded.equals(request.head()))
+        .hasSize(1);
   }
 
   @Test

@@ -34,6 +34,7 @@ final class CongestionController {
 
   // Those of the deviations.
   private static final int MIN_CYCLE_ROUND_COUNT = 6;
+  private static final int MIN_EXPIRY_ROUND_COUNT = 20;
   private static final long EMPTY_QUEUE_MICROS = 3000;
   private static final long DEEP_QUEUE_MICROS = 25_000;
   private static final long DEEP_QUEUE_MEMORY_MICROS = 1_000_000;
@@ -527,7 +528,10 @@ final class CongestionController {
               sampleMicros,
               Math.min(minRoundTripMicros, roundTrip.getMinMicros()) + MAX_FOREIGN_QUEUE_MICROS);
     }
-    boolean isExpired = nowMicros - minRoundTripTimeMicros > MIN_ROUND_TRIP_EXPIRY_MICROS;
+    // Deviation: PROBE_RTT costs over two rounds, and behind a saturated uplink 10 s are only four.
+    boolean isExpired =
+        nowMicros - minRoundTripTimeMicros
+            > Math.max(MIN_ROUND_TRIP_EXPIRY_MICROS, MIN_EXPIRY_ROUND_COUNT * minRoundTripMicros);
     if (isExpired && state != State.PROBE_RTT && !isIdleRestart) {
       probeWindowBytes = getPathBytes() / 2;
       priorWindowBytes = windowBytes;
