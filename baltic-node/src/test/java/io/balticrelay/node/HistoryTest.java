@@ -55,12 +55,15 @@ class HistoryTest {
         HistoryQuery.NEWEST.withBefore(
             createStoredMessage(range, 5).getConversationPosition().toString());
 
-    HistoryPage merged = HistoryReader.mergePreview(page, List.of(range, range), Set.of(), query);
+    HistoryPage merged =
+        HistoryReader.mergePreview(
+            page, HistoryReader.listMessages(List.of(range, range)), Set.of(), query);
 
     assertThat(merged.messages()).extracting(StoredMessage::sequence).containsExactly(4L, 3L, 2L);
     assertThat(merged.messages()).extracting(StoredMessage::offset).containsExactly(0L, 0L, 2L);
     assertThat(
-            HistoryReader.mergePreview(page, List.of(range), Set.of(), query.withLimit(1))
+            HistoryReader.mergePreview(
+                    page, HistoryReader.listMessages(List.of(range)), Set.of(), query.withLimit(1))
                 .messages())
         .hasSize(1);
   }
@@ -80,7 +83,11 @@ class HistoryTest {
     Set<MessageId> storedIds = Set.of(new MessageId(range.author(), range.posts().get(0).id()));
 
     HistoryPage merged =
-        HistoryReader.mergePreview(page, List.of(repeat, original), storedIds, HistoryQuery.NEWEST);
+        HistoryReader.mergePreview(
+            page,
+            HistoryReader.listMessages(List.of(repeat, original)),
+            storedIds,
+            HistoryQuery.NEWEST);
 
     assertThat(merged.messages()).extracting(StoredMessage::sequence).containsExactly(3L, 2L);
   }

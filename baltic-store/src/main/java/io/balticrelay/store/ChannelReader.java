@@ -26,6 +26,7 @@ import io.balticrelay.store.record.RecentRecords;
 import io.balticrelay.store.record.RecordBody;
 import io.balticrelay.store.record.StoredMessage;
 import io.balticrelay.store.row.RowCursor;
+import io.balticrelay.store.row.Rows.PostRow;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -526,12 +527,22 @@ public final class ChannelReader {
         });
   }
 
-  /** Returns whether a durable message on any branch of {@code author} has {@code postId}. */
-  public boolean hasPost(MemberId author, long postId) {
+  /**
+   * Returns whether a durable message of {@code author} with an offset has {@code postId}. Only
+   * then does {@link #readHistory} return that post.
+   */
+  public boolean hasDeliveredPost(MemberId author, long postId) {
     return readLog(
-        (log, end, records) ->
-            records.getView().findPosts(author.value(), postId, postId).stream()
-                .anyMatch(row -> row.position() < end.position()));
+        (log, end, records) -> {
+          IndexView view = records.getView();
+          for (PostRow row : view.findPosts(author.value(), postId, postId)) {
+            if (row.position() < end.position()
+                && view.getExtent(row.author(), row.branch(), row.sequence()).isDelivered()) {
+              return true;
+            }
+          }
+          return false;
+        });
   }
 
   /** Returns whether retention has removed {@code post} of {@code author} from this log. */

@@ -6,6 +6,7 @@ import io.balticrelay.protocol.channel.NodeContext;
 import io.balticrelay.protocol.context.Timer;
 import io.balticrelay.protocol.identity.Credential;
 import io.balticrelay.protocol.message.ConversationPosition;
+import io.balticrelay.protocol.message.Hash;
 import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.protocol.message.MessageRange;
 import io.balticrelay.protocol.message.VerifiedRange;
@@ -84,6 +85,7 @@ public final class PageFetcher {
     final ChannelPeer peer;
     final boolean isToCurrentHolder;
     final List<VerifiedRange> ranges = new ArrayList<>();
+    Set<Long> pageHashes = Set.of();
     int receivedCount;
     boolean hasEnded;
 
@@ -186,6 +188,7 @@ public final class PageFetcher {
       request.fetch.nextRequestMillis = context.getTimeMillis() + HEDGE_MILLIS;
     }
     request.hasEnded = response.isLast();
+    request.pageHashes = new HashSet<>(response.pageHashes());
     response.ranges().forEach(range -> verifyRange(requestId, request, range));
     finishIfVerified(requestId);
   }
@@ -236,12 +239,11 @@ public final class PageFetcher {
       for (int index = 0; index < range.posts().size(); index++) {
         MessageHeader header = range.posts().get(index).header();
         channel.getClock().observeHeader(header);
-        positions.add(
-            ConversationPosition.of(
-                range.author(),
-                range.firstSequence() + index,
-                header,
-                verified.hashes().get(index)));
+        Hash hash = verified.hashes().get(index);
+        if (request.pageHashes.contains(hash.word0())) {
+          positions.add(
+              ConversationPosition.of(range.author(), range.firstSequence() + index, header, hash));
+        }
       }
     }
     ConversationPosition before = request.fetch.before;
@@ -252,6 +254,7 @@ public final class PageFetcher {
     boolean isTimed = count == 0 || page.get(count - 1).clock() > 0;
     return new PeerPage(
         request.ranges,
+        positions,
         isTimed && count == request.fetch.messageCount ? page.get(count - 1) : null,
         isTimed && request.isToCurrentHolder && isCurrentHolder(request.peer));
   }

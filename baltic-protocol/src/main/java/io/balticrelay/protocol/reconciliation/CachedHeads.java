@@ -182,7 +182,8 @@ final class CachedHeads {
                 true,
                 List.of(),
                 0,
-                0));
+                0,
+                List.of()));
       }
     }
   }

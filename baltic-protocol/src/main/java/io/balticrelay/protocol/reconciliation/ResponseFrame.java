@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param spanStatuses in the last part, the status of each span that the sender has tried to read
  * @param uplinkQueueMillis the part of this frame's delay that is due to the sender's uplink
  * @param retryMillis the delay before the next request, after a status of {@link Status#RETRY}
+ * @param pageHashes in the last part of a page of history, the first word of the hash of each of
+ *     its messages. A range extends to a signature, and so may have further messages
  */
 public record ResponseFrame(
     ChannelId channel,
@@ -31,7 +33,8 @@ public record ResponseFrame(
     boolean isLast,
     List<Status> spanStatuses,
     int retryMillis,
-    int uplinkQueueMillis)
+    int uplinkQueueMillis,
+    List<Long> pageHashes)
     implements ChannelFrame {
   public static final int MAX_RANGE_COUNT = 256;
 
@@ -55,7 +58,16 @@ public record ResponseFrame(
   public static ResponseFrame createRefusal(
       ChannelId channel, long requestId, Status status, int retryMillis) {
     return new ResponseFrame(
-        channel, requestId, false, List.of(), null, true, List.of(status), retryMillis, 0);
+        channel,
+        requestId,
+        false,
+        List.of(),
+        null,
+        true,
+        List.of(status),
+        retryMillis,
+        0,
+        List.of());
   }
 
   public static ResponseFrame readFrom(ChannelId channel, WireReader reader) {
@@ -70,6 +82,8 @@ public record ResponseFrame(
       statuses.add(
           number >= 0 && number < knownStatuses.length ? knownStatuses[number] : Status.RETRY);
     }
+    WireReader.requireCount(
+        "page_hashes", proto.getPageHashesCount(), PreviewRequestFrame.MAX_PAGE_COUNT);
     ByteBuffer compressed = proto.getIsZstd() ? reader.readBuffer(MAX_BYTES) : null;
     return new ResponseFrame(
         channel,
@@ -81,7 +95,8 @@ public record ResponseFrame(
         statuses,
         WireReader.requireCount("retryMillis", proto.getRetryMillis(), MAX_RETRY_MILLIS),
         WireReader.requireCount(
-            "uplinkQueueMillis", proto.getUplinkQueueMillis(), Integer.MAX_VALUE));
+            "uplinkQueueMillis", proto.getUplinkQueueMillis(), Integer.MAX_VALUE),
+        proto.getPageHashesList());
   }
 
   @Override
@@ -104,7 +119,8 @@ public record ResponseFrame(
             .setIsLast(isLast)
             .setIsZstd(block != null)
             .setRetryMillis(retryMillis)
-            .setUplinkQueueMillis(uplinkQueueMillis);
+            .setUplinkQueueMillis(uplinkQueueMillis)
+            .addAllPageHashes(pageHashes);
     for (Status status : spanStatuses) {
       proto.addSpanStatusesValue(status.ordinal());
     }
@@ -127,7 +143,8 @@ public record ResponseFrame(
         isLast,
         spanStatuses,
         retryMillis,
-        uplinkQueueMillis);
+        uplinkQueueMillis,
+        pageHashes);
   }
 
   @Override

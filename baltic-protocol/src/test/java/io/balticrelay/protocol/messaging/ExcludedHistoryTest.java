@@ -34,7 +34,16 @@ class ExcludedHistoryTest extends RetentionFleet {
         .findLink(phone)
         .sendFrame(
             new ResponseFrame(
-                CHANNEL, 0, false, List.of(excluded.range()), null, true, List.of(), 0, 0));
+                CHANNEL,
+                0,
+                false,
+                List.of(excluded.range()),
+                null,
+                true,
+                List.of(),
+                0,
+                0,
+                List.of()));
     fleet.advanceTime(12_000);
 
     phone.disconnect();

@@ -91,7 +91,7 @@ public final class HistoryReader {
                                   new ProtocolSnapshot(
                                       fetched.get().ranges(),
                                       fetched.get().isComplete(),
-                                      fetched.get().oldest()))
+                                      fetched.get()))
                               : CompletableFuture.completedFuture(incomplete));
             });
   }
@@ -159,10 +159,11 @@ public final class HistoryReader {
     boolean isComplete = snapshot.isCaughtUp();
     long payloadBytes = 0;
     StoredMessage last = null;
-    ConversationPosition oldest = snapshot.oldest();
+    ConversationPosition oldest = snapshot.peerPage() == null ? null : snapshot.peerPage().oldest();
+    List<StoredMessage> preview = snapshot.listPreview();
     HistoryQuery scan = query;
     while (true) {
-      HistoryPage page = readStoredPage(name, scan, snapshot.preview());
+      HistoryPage page = readStoredPage(name, scan, preview);
       isComplete &= !page.hasDamage();
       boolean hasOmission = false;
       for (StoredMessage message : page.messages()) {
@@ -197,7 +198,7 @@ public final class HistoryReader {
     return message == null ? null : message.getConversationPosition().toString();
   }
 
-  private HistoryPage readStoredPage(String name, HistoryQuery query, List<VerifiedRange> preview) {
+  private HistoryPage readStoredPage(String name, HistoryQuery query, List<StoredMessage> preview) {
     // Read first, so that the page omits no message that is appended between the two reads.
     Set<MessageId> storedIds =
         preview.isEmpty()
@@ -216,32 +217,25 @@ public final class HistoryReader {
     return preview.isEmpty() ? page : mergePreview(page, preview, storedIds, query);
   }
 
-  private Set<MessageId> findStoredIds(String name, List<VerifiedRange> preview) {
+  private Set<MessageId> findStoredIds(String name, List<StoredMessage> preview) {
     ChannelReader reader = services.store().getReader(ChannelId.fromName(name));
     Set<MessageId> storedIds = new HashSet<>();
-    for (VerifiedRange verified : preview) {
-      for (Post post : verified.range().posts()) {
-        if (reader.hasPost(verified.range().author(), post.id())) {
-          storedIds.add(new MessageId(verified.range().author(), post.id()));
-        }
+    for (StoredMessage message : preview) {
+      if (reader.hasDeliveredPost(message.author(), message.postId())) {
+        storedIds.add(new MessageId(message.author(), message.postId()));
       }
     }
     return storedIds;
   }
 
-  /**
-   * Returns the page with the previewed messages that belong to it, which have offset 0. A post
-   * that was signed on several branches is previewed at its earliest copy, unless {@code storedIds}
-   * or the page has it.
-   */
-  public static HistoryPage mergePreview(
-      HistoryPage page, List<VerifiedRange> preview, Set<MessageId> storedIds, HistoryQuery query) {
-    NavigableMap<ConversationPosition, StoredMessage> candidates = new TreeMap<>();
-    for (VerifiedRange verified : preview) {
+  /** Returns the messages of {@code ranges}, with offset 0. */
+  public static List<StoredMessage> listMessages(List<VerifiedRange> ranges) {
+    List<StoredMessage> messages = new ArrayList<>();
+    for (VerifiedRange verified : ranges) {
       MessageRange range = verified.range();
       for (int index = 0; index < range.posts().size(); index++) {
         Post post = range.posts().get(index);
-        StoredMessage message =
+        messages.add(
             new StoredMessage(
                 0,
                 range.author(),
@@ -251,10 +245,21 @@ public final class HistoryReader {
                 ByteBuffer.wrap(post.copyPayload()),
                 verified.hashes().get(index).getShortHash(),
                 0,
-                Arrival.IN_ORDER);
-        candidates.put(message.getConversationPosition(), message);
+                Arrival.IN_ORDER));
       }
     }
+    return messages;
+  }
+
+  /**
+   * Returns the page with the previewed messages that belong to it, which have offset 0. A post
+   * that was signed on several branches is previewed at its earliest copy, unless {@code storedIds}
+   * or the page has it.
+   */
+  public static HistoryPage mergePreview(
+      HistoryPage page, List<StoredMessage> preview, Set<MessageId> storedIds, HistoryQuery query) {
+    NavigableMap<ConversationPosition, StoredMessage> candidates = new TreeMap<>();
+    preview.forEach(message -> candidates.put(message.getConversationPosition(), message));
     Set<MessageId> knownIds = new HashSet<>(storedIds);
     page.messages()
         .forEach(message -> knownIds.add(new MessageId(message.author(), message.postId())));
@@ -289,9 +294,16 @@ public final class HistoryReader {
         : null;
   }
 
-  /**
-   * With {@code oldest}, the {@code preview} is a peer's page, before which messages are missing.
-   */
+  /** The {@code ranges} are those of {@code peerPage}, or else the protocol's preview. */
   private record ProtocolSnapshot(
-      List<VerifiedRange> preview, boolean isCaughtUp, @Nullable ConversationPosition oldest) {}
+      List<VerifiedRange> ranges, boolean isCaughtUp, @Nullable PeerPage peerPage) {
+    List<StoredMessage> listPreview() {
+      return listMessages(ranges).stream()
+          .filter(
+              message ->
+                  peerPage == null
+                      || peerPage.positions().contains(message.getConversationPosition()))
+          .toList();
+    }
+  }
 }
