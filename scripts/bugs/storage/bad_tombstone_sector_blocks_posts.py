@@ -6,7 +6,7 @@ Trigger: ordinary fault
 Promise: B14
 Got: With three holders online, every post, with or without a key, got 500 store_failure for 60 s. c5910364 saves the first post.
 Cause: Since 381ca3c2 a read error is an UnreadableFileException, and Tombstones.findRow skips only IndexDamagedException.
-Each new post is looked up there (DiskChannelLog.mayBeBelowOwnFloor), and so is each received message of a forked author
+Each new post is looked up there (DiskChannelLog.findRepeatMarks), and so is each received message of a forked author
 (FeedMatcher). No merge ever replaces the run, and a restart changes nothing.
 Fix: Let a page that stays unreadable count as damaged, as a segment does after 10 s, and skip the lookup for a post whose
 id the node has just generated.

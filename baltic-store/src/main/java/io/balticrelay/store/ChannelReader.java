@@ -338,6 +338,19 @@ public final class ChannelReader {
         });
   }
 
+  /** Returns whether this is a cache that has dropped tombstones. */
+  public boolean hasDroppedTombstones() {
+    return logSupplier.get().getOpenLog().getTombstones().hasDroppedRows();
+  }
+
+  /** Returns whether a cache has dropped the tombstone by which {@link #hasPrefix} decides. */
+  public boolean isPrefixDropped(long offset) {
+    return hasDroppedTombstones()
+        && offset > 0
+        && offset < getFloorOffset()
+        && readLog((log, end, records) -> log.getTombstones().findEntry(offset) == null);
+  }
+
   /**
    * Finds the first message of {@code author} from {@code minSequence} with {@link Post#getTag}.
    *

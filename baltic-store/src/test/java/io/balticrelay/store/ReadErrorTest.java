@@ -285,14 +285,14 @@ class ReadErrorTest extends SmallStoreFixture {
     store.pruneBefore(store.getLog().getAppendPosition());
     store.restartStore();
     store.disk.isUnreadable = path -> path.toString().endsWith(Tombstones.SUFFIX);
-    assertThatThrownBy(() -> store.getLog().mayBeBelowOwnFloor(head.post()))
+    assertThatThrownBy(() -> store.getLog().findRepeatMarks(head.post(), null))
         .hasMessageContaining("Input/output error");
 
     store.advanceTime(ReadErrorTimeout.LOSS_DELAY_TICK_COUNT);
 
-    assertThat(store.getLog().mayBeBelowOwnFloor(head.post())).isFalse();
+    assertThat(store.getLog().findRepeatMarks(head.post(), null)).isEmpty();
     store.disk.isUnreadable = path -> false;
-    assertThat(store.getLog().mayBeBelowOwnFloor(head.post())).isTrue();
+    assertThat(store.getLog().findRepeatMarks(head.post(), null)).isNotEmpty();
   }
 
   @Test

@@ -103,8 +103,9 @@ class TombstoneTest {
     store.appendSingly(ownFeed.subList(0, 1));
     pruneAll();
 
-    assertThat(store.getLog().mayBeBelowOwnFloor(ownFeed.get(0).post())).isTrue();
-    assertThat(store.getLog().mayBeBelowOwnFloor(ownFeed.get(1).post())).isFalse();
+    assertThat(store.getLog().findRepeatMarks(ownFeed.get(0).post(), null))
+        .isEqualTo(HeaderExtension.encodeRepeatMarks(true, true, List.of()));
+    assertThat(store.getLog().findRepeatMarks(ownFeed.get(1).post(), null)).isEmpty();
   }
 
   @Test
@@ -168,7 +169,7 @@ class TombstoneTest {
 
   private static TestMessage createRepeat(
       TestMessage parent, Post post, Dependency... dependencies) {
-    ByteString extension = HeaderExtension.markPossibleRepeat(ByteString.EMPTY);
+    ByteString extension = HeaderExtension.encodeRepeatMarks(true, false, List.of());
     long timeMillis = 1_000 + parent.sequence();
     return TestMessage.create(
         CAROL,

@@ -101,10 +101,29 @@ public final class HeaderExtension {
         extension);
   }
 
-  /** Returns {@code extension} for a post that may also be an earlier message of its feed. */
-  public static ByteString markPossibleRepeat(ByteString extension) {
-    return extension.concat(
-        ReplicationSchema.HeaderExtension.newBuilder().setMayRepeat(true).build().toByteString());
+  /**
+   * Returns the fields by which an author states whether a post is also an earlier message.
+   *
+   * @param mayRepeat whether the author has never had a part of its feed
+   * @param isRepeat whether the author has the post's tombstone
+   * @param knownBranchEnds the short hashes of the last messages of the author's other branches
+   */
+  public static ByteString encodeRepeatMarks(
+      boolean mayRepeat, boolean isRepeat, List<Integer> knownBranchEnds) {
+    return ReplicationSchema.HeaderExtension.newBuilder()
+        .setMayRepeat(mayRepeat || isRepeat)
+        .setIsRepeat(isRepeat)
+        .addAllKnownBranchEnds(knownBranchEnds)
+        .build()
+        .toByteString();
+  }
+
+  public static boolean isRepeat(@Nullable MessageHeader header) {
+    return header != null && getFields(header).getIsRepeat();
+  }
+
+  public static List<Integer> getKnownBranchEnds(@Nullable MessageHeader header) {
+    return header == null ? List.of() : getFields(header).getKnownBranchEndsList();
   }
 
   public static boolean isPossibleRepeat(@Nullable MessageHeader header) {

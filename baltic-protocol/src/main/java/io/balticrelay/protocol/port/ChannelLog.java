@@ -1,5 +1,6 @@
 package io.balticrelay.protocol.port;
 
+import com.google.protobuf.ByteString;
 import io.balticrelay.protocol.identity.Credential;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.ConversationPosition;
@@ -7,6 +8,7 @@ import io.balticrelay.protocol.message.Dependency;
 import io.balticrelay.protocol.message.FeedFloor;
 import io.balticrelay.protocol.message.FeedPosition;
 import io.balticrelay.protocol.message.Hash;
+import io.balticrelay.protocol.message.HeaderExtension;
 import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.protocol.message.MessageRange;
 import io.balticrelay.protocol.message.Post;
@@ -163,13 +165,13 @@ public interface ChannelLog {
   @Nullable FeedPosition findOwnPost(long postId);
 
   /**
-   * Returns whether this device's own {@code post} may be below a floor: the log has pruned it, or
-   * has never held that part of the feed.
+   * Returns {@link HeaderExtension#encodeRepeatMarks} for an own {@code post} that the log does not
+   * hold, on the branch that ends at {@code head}.
    *
    * @throws StoreException if a read fails
    */
-  default boolean mayBeBelowOwnFloor(Post post) {
-    return false;
+  default ByteString findRepeatMarks(Post post, @Nullable FeedPosition head) {
+    return ByteString.EMPTY;
   }
 
   /** Returns, for each feed with damaged messages, the end of its longest branch that has one. */

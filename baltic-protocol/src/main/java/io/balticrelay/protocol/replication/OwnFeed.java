@@ -145,7 +145,10 @@ final class OwnFeed {
     if (heads.size() < log.getHeads(self).size()) {
       return null;
     }
-    long clock = 0;
+    FeedFloor floor = channel.findHighestFloor(self);
+    FeedPosition previous = head != null || floor == null ? head : floor.getPosition();
+    // A cache may have evicted its heads. A peer's floor has an unsigned clock, hence the bound.
+    long clock = floor == null || newest == null ? 0 : Math.min(floor.clock(), newest.clock());
     for (Head known : heads.values()) {
       clock = Math.max(clock, known.clock);
     }
@@ -154,7 +157,7 @@ final class OwnFeed {
       addPrunedBranches(head, branches);
       for (Post draft : drafts) {
         MessageHeader header =
-            completeHeader(draft, clock, newest, posts.isEmpty() ? branches : List.of());
+            completeHeader(draft, previous, clock, newest, posts.isEmpty() ? branches : List.of());
         clock = header == null ? clock : header.clock();
         posts.add(draft.withHeader(header));
       }
@@ -183,7 +186,11 @@ final class OwnFeed {
    * the same message. For the same reason a post from the outbox of release 0.1.0 gets no header.
    */
   private @Nullable MessageHeader completeHeader(
-      Post post, long previousClock, @Nullable MessageHeader newest, List<Dependency> branches) {
+      Post post,
+      @Nullable FeedPosition head,
+      long previousClock,
+      @Nullable MessageHeader newest,
+      List<Dependency> branches) {
     MessageHeader draft = post.header();
     if (draft == null) {
       return null;
@@ -198,9 +205,7 @@ final class OwnFeed {
             Math.min(MessageHeader.MAX_CLOCK, Math.max(clock, previousClock + 1)),
             draft.dependencies(),
             draft.keyEpoch(),
-            log.mayBeBelowOwnFloor(post)
-                ? HeaderExtension.markPossibleRepeat(draft.extension())
-                : draft.extension());
+            draft.extension().concat(log.findRepeatMarks(post, head)));
     if (branches.isEmpty()) {
       return header;
     }

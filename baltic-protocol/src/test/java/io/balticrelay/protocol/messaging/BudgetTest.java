@@ -6,7 +6,10 @@ import io.balticrelay.protocol.budget.PeerPage;
 import io.balticrelay.protocol.channel.FetchPriority;
 import io.balticrelay.protocol.identity.DeviceClass;
 import io.balticrelay.protocol.message.ConversationPosition;
+import io.balticrelay.protocol.message.MessageHeader;
+import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.message.VerifiedRange;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -212,6 +215,29 @@ class BudgetTest extends RetentionFleet {
 
     assertThat(phone.getLog().getPostIds()).containsExactly(firstId, secondId);
     assertThat(author.getLog().getHeads(phone.id)).hasSize(1);
+  }
+
+  @Test
+  void clockOfReloadedDraftFollowsItsEvictedPredecessor() {
+    FakeDevice phone = addCache();
+    linkPhone(phone, laptops);
+    long firstId = phone.postMessage();
+    fleet.advanceTime(1_000);
+    MessageHeader first = readHeader(phone, firstId);
+    postMessages(30);
+    assertThat(phone.getLog().getHeads(phone.id)).isEmpty();
+    // Drafts of one millisecond have the same clock until they are signed.
+    phone.store.getOutbox().addPost(CHANNEL, new Post(-1, first, ByteBuffer.allocate(1)));
+
+    phone.restartProcess();
+    phone.service.followChannel(CHANNEL);
+    linkPhone(phone, laptops);
+
+    assertThat(readHeader(phone, -1).clock()).isGreaterThan(first.clock());
+  }
+
+  private static MessageHeader readHeader(FakeDevice device, long postId) {
+    return device.getLog().readPost(device.getLog().findOwnPost(postId)).header();
   }
 
   @Test

@@ -228,11 +228,12 @@ public final class ChannelIndex {
 
   /** Returns whether the gap of {@code extent} is not between two messages of one feed. */
   public synchronized boolean isLeadingGap(Extent extent) throws IOException {
-    if (extent.getArrival() == Arrival.BACKFILL) {
-      return true; // A result of startsUnreportedBackfill.
-    }
     Feed feed = getFeed(new MemberId(extent.getAuthor()));
     Branch branch = feed.getBranches().get(extent.getBranch());
+    if (extent.getArrival() == Arrival.BACKFILL) {
+      // A result of startsUnreportedBackfill, or else of a possible repeat within a branch.
+      return extent.getFirstSequence() == branch.getFirstSequence();
+    }
     if (extent.getCount() > 0
         && extent.getFirstSequence() > branch.getFirstSequence()
         && feed.getBranches().stream()

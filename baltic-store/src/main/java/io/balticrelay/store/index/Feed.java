@@ -3,6 +3,7 @@ package io.balticrelay.store.index;
 import io.balticrelay.protocol.identity.Credential;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.FeedFloor;
+import io.balticrelay.protocol.message.FeedPosition;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.store.record.Branch;
 import io.balticrelay.store.record.Chain;
@@ -100,6 +101,34 @@ public final class Feed {
       }
     }
     return false;
+  }
+
+  /**
+   * Returns the short hashes of the held or pruned messages at which the forks end that do not lead
+   * to {@code head}. A branch that only precedes a floor is presumed to lead to it.
+   */
+  public List<Integer> listSideBranchEnds(FeedPosition head) {
+    List<Branch> chains =
+        branches.stream()
+            .filter(branch -> !branch.isEmpty() && branch.getKind() != Branch.Kind.COPY)
+            .toList();
+    List<Integer> ends = new ArrayList<>();
+    for (Branch branch : chains) {
+      long end = branch.getLastSequence();
+      boolean isOverlapped = end >= head.sequence();
+      boolean isContinued = branch.getLastHash().word0() == head.hashHigh();
+      for (Branch other : chains) {
+        isContinued |= other.getParent() == branch.getIndex() && other.getFirstSequence() > end;
+        isOverlapped |=
+            other.getIndex() != branch.getIndex()
+                && other.getFirstSequence() <= end
+                && end <= other.getLastSequence();
+      }
+      if (isOverlapped && !isContinued) {
+        ends.add(branch.getLastHash().getShortHash());
+      }
+    }
+    return ends.stream().sorted().toList();
   }
 
   /** Returns the branch that began at a floor with these values and has no parent yet, or null. */

@@ -86,15 +86,61 @@ public final class FeedMatcher {
                 hasRetention,
                 isHiddenFloor,
                 new ArrivalClassifier(channel, feed, records)));
+    boolean isAnyWithheld = withholdPossibleRepeats(header, range, tombstones, hasRetention);
     return branchCount > Math.max(feed.getBranches().size(), ChannelLog.MAX_BRANCH_COUNT)
         ? new AppendPlan(AppendResult.TOO_MANY_BRANCHES, missing, null)
         : new AppendPlan(
             AppendResult.APPENDED,
             missing,
-            Placement.getArrival(header.placements()[0]) != Arrival.BACKFILL
-                    && mergesUnheldBranch(channel, range.posts().get(0), previous)
+            isAnyWithheld
+                    || (Placement.getArrival(header.placements()[0]) != Arrival.BACKFILL
+                        && mergesUnheldBranch(channel, range.posts().get(0), previous))
                 ? header.withGap()
                 : header);
+  }
+
+  /**
+   * Changes the placements of the posts that a cache may have delivered, but has no tombstone of. A
+   * post that its author has signed as a repeat gets no offset. If the author could not know, the
+   * post becomes backfill.
+   *
+   * @return whether a post has become backfill, so that a gap must precede the record
+   */
+  private boolean withholdPossibleRepeats(
+      RecordHeader header, MessageRange range, Tombstones tombstones, boolean hasRetention)
+      throws IOException {
+    if (!tombstones.hasDroppedRows()) {
+      return false;
+    }
+    boolean mayRepeat = mayRepeatWithoutFork(range, hasRetention);
+    List<Integer> sideBranchEnds =
+        feed.listSideBranchEnds(
+            new FeedPosition(feed.getAuthor(), range.firstSequence() - 1, range.previousHash()));
+    boolean isAnyWithheld = false;
+    for (int index = 0; index < header.getCount(); index++) {
+      Post post = range.posts().get(index);
+      int placement = header.placements()[index];
+      int branch = Placement.getBranch(placement);
+      if (Placement.isRepeated(placement)
+          || Placement.getArrival(placement) == Arrival.BACKFILL
+          || (branch < feed.getBranches().size()
+              && feed.getBranches().get(branch).hasSequence(range.firstSequence() + index))
+          || (!mayRepeat
+              && HeaderExtension.getKnownBranchEnds(post.header()).containsAll(sideBranchEnds))
+          || !PostCopies.mayHaveDroppedTombstone(tombstones, feed.getAuthor(), post)) {
+        continue;
+      }
+      boolean isRepeat = HeaderExtension.isRepeat(post.header());
+      isAnyWithheld |= !isRepeat;
+      header.placements()[index] =
+          Placement.encodePlacement(
+              branch,
+              Placement.isFloor(placement),
+              isRepeat,
+              Placement.getKind(placement),
+              isRepeat ? Placement.getArrival(placement) : Arrival.BACKFILL);
+    }
+    return isAnyWithheld;
   }
 
   /**
@@ -382,11 +428,8 @@ public final class FeedMatcher {
     int branchCount = feed.getBranches().size();
     int branchIndex = previous == null ? Placement.NO_BRANCH : previous.getIndex();
     long branchEnd = previous == null ? -1 : previous.getLastSequence();
-    // Below a floor, a message may be the original of a repeat that the log already has.
     boolean mayRepeat =
-        append != null
-            && (hasPossibleRepeat(append.verified().range().posts(), append.hasRetention())
-                || precedesDetachedBranch(header.firstSequence()));
+        append != null && mayRepeatWithoutFork(append.verified().range(), append.hasRetention());
     if (!mayRepeat
         && (branchCount == 0 || (branchCount == 1 && branchEnd == header.firstSequence() - 1))) {
       return 1; // The usual case. A new header's placements name the first branch.
@@ -442,6 +485,13 @@ public final class FeedMatcher {
           Placement.encodePlacement(branchIndex, mayBeKnown, isRepeated, kind, arrival);
     }
     return branchCount;
+  }
+
+  /** Below a floor, a message may be the original of a repeat that the log already has. */
+  private boolean mayRepeatWithoutFork(MessageRange range, boolean hasRetention)
+      throws IOException {
+    return hasPossibleRepeat(range.posts(), hasRetention)
+        || precedesDetachedBranch(range.firstSequence());
   }
 
   private boolean precedesDetachedBranch(long sequence) {

@@ -32,11 +32,20 @@ public final class PostCopies {
   }
 
   /** Returns whether the log has pruned {@code post} under either id. */
-  static boolean hasTombstone(Tombstones tombstones, MemberId author, Post post)
+  public static boolean hasTombstone(Tombstones tombstones, MemberId author, Post post)
       throws IOException {
     long alternateId = getAlternateId(post);
     return tombstones.containsPost(author, post)
         || (alternateId != post.id()
             && tombstones.containsPost(author, new Post(alternateId, post.payload())));
+  }
+
+  /** Returns false only if a cache has dropped no tombstone of {@code post} under either id. */
+  static boolean mayHaveDroppedTombstone(Tombstones tombstones, MemberId author, Post post)
+      throws IOException {
+    long alternateId = getAlternateId(post);
+    return tombstones.mayHaveDroppedPost(author, post)
+        || (alternateId != post.id()
+            && tombstones.mayHaveDroppedPost(author, new Post(alternateId, post.payload())));
   }
 }

@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +34,11 @@ import org.jspecify.annotations.Nullable;
 public final class Tombstones {
   public static final String SUFFIX = ".tombstones";
 
+  private static final String FILTER_SUFFIX = ".filter";
+
+  /** A cache keeps so many offsets at any limit, so that cursors survive {@code evict}. */
+  private static final int MIN_OFFSET_COUNT = 4_096;
+
   private static final long OFFSET = 0;
   private static final long POST = 1;
   private static final long KEY = 2;
@@ -48,24 +54,32 @@ public final class Tombstones {
   private final StoreContext context;
   private final Path directory;
   private volatile RunList runs;
+
+  /** The rows of a {@link TombstoneFilter}, or null if no row was ever dropped. */
+  private volatile @Nullable SortedRun filter;
+
   private volatile boolean isCancelled;
   private volatile boolean hasDamagedRun;
   private long nextRunId;
 
-  /** The size above which a cache keeps, of its oldest run, only the rows of own posts. */
+  /** The size above which a cache drops its oldest run. The filter takes half as much again. */
   private volatile long maxBytes = Long.MAX_VALUE;
 
   public Tombstones(StoreContext context, Path directory) throws IOException {
     this.context = context;
     this.directory = directory;
     List<SortedRun> found = new ArrayList<>();
+    List<SortedRun> filters = new ArrayList<>();
     for (String name : new TreeSet<>(Disk.listFileNames(directory))) {
-      if (name.matches("[0-9a-f]{16}\\" + SUFFIX)) {
+      if (name.matches("[0-9a-f]{16}(\\" + SUFFIX + "|\\" + FILTER_SUFFIX + ")")) {
         Path path = directory.resolve(name);
-        nextRunId = Identifiers.parseHex(name.replace(SUFFIX, "")) + 1;
-        found.add(new SortedRun(context, path, Files.size(path)));
+        nextRunId = Identifiers.parseHex(name.substring(0, name.indexOf('.'))) + 1;
+        (name.endsWith(SUFFIX) ? found : filters)
+            .add(new SortedRun(context, path, Files.size(path)));
       }
     }
+    filter = filters.isEmpty() ? null : filters.remove(filters.size() - 1);
+    filters.forEach(replaced -> context.files().deleteFile(replaced.getPath()));
     runs = new RunList(found);
   }
 
@@ -77,13 +91,60 @@ public final class Tombstones {
     return runs.runs().stream().skip(start).mapToLong(SortedRun::getFileBytes).sum();
   }
 
-  private void dropOldestRun() throws IOException {
+  /** Moves its posts to the filter, and keeps own rows and the offsets from {@code minOffset}. */
+  private void dropOldestRun(long minOffset) throws IOException {
     SortedRun oldest = runs.runs().get(0);
-    if (oldest.seekRow(KEY).readRow() != null) {
-      writeRun(runs.runs().size(), oldest.seekRow(KEY));
+    SortedRun previousFilter = filter;
+    TombstoneFilter extended = new TombstoneFilter(previousFilter, maxBytes / 2);
+    RowCursor posts = scanIntactRows(oldest, row -> row[0] == POST);
+    for (long[] row = posts.readRow(); row != null; row = posts.readRow()) {
+      extended.addHash(row[1]);
+    }
+    filter = writeFile(FILTER_SUFFIX, extended.scanRows());
+    if (previousFilter != null) {
+      context.files().deleteFile(previousFilter.getPath());
+    }
+    Predicate<long[]> isKept = row -> row[0] >= KEY || (row[0] == OFFSET && row[1] >= minOffset);
+    if (scanIntactRows(oldest, isKept).readRow() != null) {
+      writeRun(runs.runs().size(), scanIntactRows(oldest, isKept));
     }
     runs = new RunList(new ArrayList<>(runs.runs().subList(1, runs.runs().size())));
     context.files().deleteFile(oldest.getPath());
+  }
+
+  private static RowCursor scanIntactRows(SortedRun run, Predicate<long[]> isIncluded)
+      throws IOException {
+    RowCursor rows;
+    try {
+      rows = run.scanRows();
+    } catch (IndexDamagedException e) {
+      return () -> null;
+    }
+    return () -> {
+      while (true) {
+        try {
+          long[] row = rows.readRow();
+          if (row == null || isIncluded.test(row)) {
+            return row;
+          }
+        } catch (IndexDamagedException e) {
+          // The cursor continues behind the damaged page.
+        }
+      }
+    };
+  }
+
+  public boolean hasDroppedRows() {
+    return filter != null;
+  }
+
+  /** Returns false only if no row of {@code post} was dropped. Own posts keep their rows. */
+  boolean mayHaveDroppedPost(MemberId author, Post post) throws IOException {
+    SortedRun current = filter;
+    return current != null
+        && !author.equals(context.self())
+        && TombstoneFilter.mayContainHash(
+            current, createPostRow(author.value(), post.hashContent())[1]);
   }
 
   /** The last message up to a pruned offset. */
@@ -140,15 +201,16 @@ public final class Tombstones {
     return rowAfterMissingRun == null
         && findEntry(floorOffset) != null
         && !containsPost(author, LOST_CONTENT_HASH)
-        && !hasDamagedRun;
+        && !hasDamagedRun
+        && !hasDroppedRows();
   }
 
   /** Durably adds the messages from the floor of {@code records} to {@code position}. */
   public synchronized void addMessages(RecordReader records, long position) throws IOException {
-    for (int count = runs.runs().size() - 1; count > 0 && countBytes(0) > maxBytes; count--) {
-      dropOldestRun();
-    }
     LogPrefix floor = records.getView().getFloor();
+    for (int count = runs.runs().size() - 1; count > 0 && countBytes(0) > maxBytes; count--) {
+      dropOldestRun(floor.lastOffset() - MIN_OFFSET_COUNT);
+    }
     List<long[]> rows = new ArrayList<>();
     List<Long> words = new ArrayList<>();
     long offset = floor.lastOffset();
@@ -247,21 +309,25 @@ public final class Tombstones {
   /** Replaces the runs from {@code start} with one that also has {@code rows}. */
   private void writeRun(int start, RowCursor rows) throws IOException {
     RunList base = runs;
-    RowCursor merged = base.mergeRows(start, List.of(rows), KEY_LENGTH);
-    requireNotCancelled();
-    SortedRun run =
-        SortedRun.writeRun(
-            context,
-            directory.resolve(Identifiers.formatHex(nextRunId) + SUFFIX),
-            () -> {
-              requireNotCancelled();
-              return merged.readRow();
-            });
-    nextRunId++;
+    SortedRun run = writeFile(SUFFIX, base.mergeRows(start, List.of(rows), KEY_LENGTH));
     runs = base.replaceSuffix(start, run);
     base.runs()
         .subList(start, base.runs().size())
         .forEach(replaced -> context.files().deleteFile(replaced.getPath()));
+  }
+
+  private SortedRun writeFile(String suffix, RowCursor rows) throws IOException {
+    requireNotCancelled();
+    SortedRun run =
+        SortedRun.writeRun(
+            context,
+            directory.resolve(Identifiers.formatHex(nextRunId) + suffix),
+            () -> {
+              requireNotCancelled();
+              return rows.readRow();
+            });
+    nextRunId++;
+    return run;
   }
 
   private void requireNotCancelled() throws IOException {

@@ -1,5 +1,6 @@
 package io.balticrelay.store.log;
 
+import com.google.protobuf.ByteString;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.Credential;
 import io.balticrelay.protocol.identity.MemberId;
@@ -8,6 +9,7 @@ import io.balticrelay.protocol.message.Dependency;
 import io.balticrelay.protocol.message.FeedFloor;
 import io.balticrelay.protocol.message.FeedPosition;
 import io.balticrelay.protocol.message.Hash;
+import io.balticrelay.protocol.message.HeaderExtension;
 import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.protocol.message.MessageRange;
 import io.balticrelay.protocol.message.Post;
@@ -28,6 +30,7 @@ import io.balticrelay.store.index.Feed;
 import io.balticrelay.store.index.FeedMatcher;
 import io.balticrelay.store.index.HiddenBranchCopier;
 import io.balticrelay.store.index.IndexView;
+import io.balticrelay.store.index.PostCopies;
 import io.balticrelay.store.index.RecordReader;
 import io.balticrelay.store.index.Tombstones;
 import io.balticrelay.store.record.Branch;
@@ -62,6 +65,10 @@ public final class DiskChannelLog implements ChannelLog, Syncable, Closeable {
   private static final int GROWTH_STEP_COUNT = 512;
 
   private final ChannelId channel;
+
+  /** Bounds the size of a header. */
+  private static final int MAX_KNOWN_BRANCH_COUNT = 16;
+
   private final StoreContext context;
   private final long initialOffset;
   private final SegmentImporter importer;
@@ -350,14 +357,20 @@ public final class DiskChannelLog implements ChannelLog, Syncable, Closeable {
   }
 
   @Override
-  public boolean mayBeBelowOwnFloor(Post post) {
-    return log.getIndex().mayHaveFloors()
-        && Objects.requireNonNull(
-            readFeed(
-                context.self(),
-                (feed, records) ->
-                    feed.getBranches().stream().anyMatch(Branch::isDetached)
-                        || log.getTombstones().containsPost(context.self(), post)));
+  public ByteString findRepeatMarks(Post post, @Nullable FeedPosition head) {
+    MemberId self = context.self();
+    return Objects.requireNonNull(
+        readFeed(
+            self,
+            (feed, records) ->
+                HeaderExtension.encodeRepeatMarks(
+                    feed.getBranches().stream().anyMatch(Branch::isDetached),
+                    PostCopies.hasTombstone(log.getTombstones(), self, post),
+                    head == null
+                        ? List.of()
+                        : feed.listSideBranchEnds(head).stream()
+                            .limit(MAX_KNOWN_BRANCH_COUNT)
+                            .toList())));
   }
 
   @Override

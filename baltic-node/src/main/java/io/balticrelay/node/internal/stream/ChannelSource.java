@@ -61,6 +61,8 @@ final class ChannelSource implements MessageSource {
     if (expectedHash != null && !reader.hasPrefix(cursor.offset(), expectedHash)) {
       throw MessageSource.createMismatchException(
           "the stream up to offset " + cursor.offset() + " is not the one that was read");
+    } else if (cursor.prefixHash() != 0 && reader.isPrefixDropped(cursor.offset())) {
+      throw MessageSource.createUncheckedCursorException(cursor);
     }
   }
 

@@ -274,15 +274,20 @@ public final class DeviceStream {
     if (!isPruned && cursor.offset() > 0) {
       List<IndexRecord> records = index.readRecords(cursor.offset() - 1, 1);
       hash = records.isEmpty() ? null : records.get(0).streamHash();
-      if (hash != null && records.get(0).isDropped() && hash != cursor.prefixHash()) {
-        return true; // It cannot be checked, and its reader meets the kept record of the same gap.
+      if (hash != null
+          && records.get(0).isDropped()
+          && hash != cursor.prefixHash()
+          && !log.isValidSalt(hash ^ cursor.prefixHash())) {
+        throw MessageSource.createUncheckedCursorException(cursor);
       }
     }
     int salt = hash == null ? 0 : hash ^ cursor.prefixHash();
     if ((hash == null && !isPruned) || (salt != 0 && !log.isValidSalt(salt))) {
       throw MessageSource.createMismatchException(
           "the device stream up to cursor " + cursor + " is not the one that was read");
-    } else if (isPruned && (hash == null || cursor.offset() < index.getFloor())) {
+    } else if (hash == null) {
+      throw MessageSource.createUncheckedCursorException(cursor);
+    } else if (isPruned && cursor.offset() < index.getFloor()) {
       throw MessageSource.createPrunedException(cursor, Cursor.START);
     }
     return salt != 0;

@@ -25,6 +25,14 @@ interface MessageSource {
     return true;
   }
 
+  /** After a restore, such a cursor may name other messages than its reader has had. */
+  static BalticException createUncheckedCursorException(Cursor cursor) {
+    return createMismatchException(
+        "messages after cursor "
+            + cursor
+            + " were evicted or pruned, with the hash that checks it");
+  }
+
   static BalticException createMismatchException(String cause) {
     return new BalticException(
         Reason.OFFSET_MISMATCH,

@@ -222,7 +222,8 @@ public final class StoreStreams implements ChannelStreams {
                   ? post.withHeader(decryptHeader(message.author(), post.header()))
                   : post,
               message.prefixHash());
-      if (isBackfill) {
+      // A cache's possible repeat has successors, which must follow its dependencies.
+      if (isBackfill && !reader.hasDroppedTombstones()) {
         entries.add(entry.withDependencies(List.of(), true));
         continue;
       }

@@ -268,7 +268,8 @@ class DeviceStreamTest {
     BalticNode node = startNode();
 
     assertThat(readAll(node, Cursor.START)).hasSize(67).isEqualTo(keptMessages);
-    Cursor resumeCursor = getResumeCursor(node.subscribeAll(messages.get(99).cursor()));
+    assertRefused(node.subscribeAll(messages.get(99).cursor()).readNext(), Reason.OFFSET_MISMATCH);
+    Cursor resumeCursor = getResumeCursor(node.subscribeAll(messages.get(3).cursor()));
     assertThat(decodePayloads(readMessages(node.subscribeAll(resumeCursor), 1))).startsWith("6405");
     assertRefused(node.subscribeAll(messages.get(6467).cursor()).readNext(), Reason.PRUNED);
     Cursor otherStore = new Cursor(6405, messages.get(8).cursor().prefixHash());
