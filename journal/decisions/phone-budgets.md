@@ -24,7 +24,7 @@ also recruited for a channel that it did not follow, and downloaded all of it.
 The first 100 with budgets had 6 violations: a gap that no reader was told of when a cache skipped a second backlog (fixed in `FloorGaps`),
 tombstones that were dropped too early (fixed), duplicates, and two needless `pruned` errors. A bounded store cannot remember
 every evicted post, so a post that is signed again can be delivered twice by a cache. I first exempted that in the checker. A second reader
-objected, since the promises have no such exemption, so it is a violation and a known issue. The current figures are in [the plan](../plans/budgets.md).
+objected, since the promises have no such exemption, so it was a violation, and is [fixed](repeats-at-caches.md). The current figures are in [the plan](../plans/budgets.md).
 
 ## Costs
 See the table in docs/budgets.md. In addition, an on-demand device that is the tree's root degrades the channel to announcements, and the

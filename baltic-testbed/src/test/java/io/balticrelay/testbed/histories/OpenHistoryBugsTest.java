@@ -14,7 +14,7 @@ class OpenHistoryBugsTest {
   private static final Duration SEED_TIMEOUT = Duration.ofMinutes(2);
 
   @ParameterizedTest(name = "seed {0}: {1}")
-  @CsvSource({"3000000000074, duplicate", "1000000008149, held_back", "88700280, held_back"})
+  @CsvSource({"1000000008149, held_back", "88700280, held_back"})
   @ExpectedFailure("a random history breaks a promise")
   void historyKeepsThePromises(long seed, String knownViolation) {
     assertNoViolation(seed, knownViolation);
