@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -111,7 +112,7 @@ public final class Feed {
     List<Branch> chains =
         branches.stream()
             .filter(branch -> !branch.isEmpty() && branch.getKind() != Branch.Kind.COPY)
-            .toList();
+            .collect(Collectors.toList());
     List<Integer> ends = new ArrayList<>();
     for (Branch branch : chains) {
       long end = branch.getLastSequence();
@@ -128,7 +129,7 @@ public final class Feed {
         ends.add(branch.getLastHash().getShortHash());
       }
     }
-    return ends.stream().sorted().toList();
+    return ends.stream().sorted().collect(Collectors.toList());
   }
 
   /** Returns the branch that began at a floor with these values and has no parent yet, or null. */

@@ -53,6 +53,7 @@ import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -370,7 +371,7 @@ public final class DiskChannelLog implements ChannelLog, Syncable, Closeable {
                         ? List.of()
                         : feed.listSideBranchEnds(head).stream()
                             .limit(MAX_KNOWN_BRANCH_COUNT)
-                            .toList())));
+                            .collect(Collectors.toList()))));
   }
 
   @Override

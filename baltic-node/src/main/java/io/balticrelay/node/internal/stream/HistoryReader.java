@@ -27,6 +27,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Merges a page of the store's history with the protocol's preview, or with a page of a peer. */
@@ -303,7 +304,7 @@ public final class HistoryReader {
               message ->
                   peerPage == null
                       || peerPage.positions().contains(message.getConversationPosition()))
-          .toList();
+          .collect(Collectors.toList());
     }
   }
 }
