@@ -89,6 +89,7 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [A store that cannot be written safely opens read-only](decisions/read-only-store.md)
 - [Catch-up on real processes](decisions/real-catch-up.md)
 - [Rebuilding an index when its log opens](decisions/rebuild-at-opening.md)
+- [Repeats at a cache that has dropped tombstones](decisions/repeats-at-caches.md)
 - [Request pipelines](decisions/request-pipelines.md)
 - [Compressing responses](decisions/response-compression.md)
 - [Retention and floors](decisions/retention.md)
