@@ -472,6 +472,7 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [A cache reported its evicted messages as an unread gap](bugs/retention/evicted-acknowledgement.md)
 - [forgotten_detached_head_returns](bugs/retention/forgotten-detached-head-returns.md)
 - [fork_above_pruned_prefix](bugs/retention/fork-above-pruned-prefix.md)
+- [The search for a fork repeats forever below its peers' floor](bugs/retention/fork-search-below-peers-floor.md)
 - [`former_replica_since_gap`](bugs/retention/former-replica-since-gap.md)
 - [former_since_replica_blocks_saving](bugs/retention/former-since-replica-blocks-saving.md)
 - [A full disk could not prune](bugs/retention/full-disk-blocks-pruning.md)

@@ -16,6 +16,9 @@ final class ForkResolver {
   private long highestAttachedSequence;
   private long lowestDetachedSequence;
 
+  /** The highest start of a span that a peer has refused as pruned, or 0. */
+  private long highestPrunedSequence;
+
   ForkResolver(FeedPosition head, long storedSequence) {
     this.head = head;
     this.nextSequence = Math.min(storedSequence + 1, head.sequence());
@@ -57,10 +60,25 @@ final class ForkResolver {
             ? 1
             : (highestAttachedSequence + lowestDetachedSequence + 1) / 2;
     nextSequence = Math.max(midpoint, lowestDetachedSequence - step);
-    if (floorSequence + 1 < lowestDetachedSequence) {
-      nextSequence = Math.max(nextSequence, floorSequence + 1);
+    for (long prunedSequence : new long[] {floorSequence, highestPrunedSequence}) {
+      if (prunedSequence + 1 < lowestDetachedSequence) {
+        nextSequence = Math.max(nextSequence, prunedSequence + 1);
+      }
     }
     step = Math.min(step * STEP_FACTOR, lowestDetachedSequence);
     return nextSequence > highestAttachedSequence && nextSequence < lowestDetachedSequence;
+  }
+
+  /**
+   * Takes a peer's refusal of the next span as pruned. Returns false unless the branch can still
+   * leave the log between that span and the lowest detached one.
+   */
+  boolean skipPrunedSpan() {
+    if (nextSequence + 1 >= lowestDetachedSequence) {
+      return false;
+    }
+    highestPrunedSequence = nextSequence;
+    nextSequence = (nextSequence + lowestDetachedSequence) / 2;
+    return true;
   }
 }

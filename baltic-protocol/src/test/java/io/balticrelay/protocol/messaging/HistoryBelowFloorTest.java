@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Messages, branches and receipts below a floor, where forks, restores and pruning meet. */
@@ -316,6 +317,27 @@ class HistoryBelowFloorTest extends RetentionFleet {
     fleet.advanceTime(20_000);
 
     assertThat(phone.getLog().contains(branch.get(3).getEnd())).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, 3, 3", "30, 30, 5", "30, 32, 40", "1, 1, 20"})
+  void fetchesBranchThatForksAboveFloorOfItsHolder(int floorSequence, int forkSequence, int count) {
+    List<VerifiedRange> prefix = fleet.extendFeed(author.authenticator, null, forkSequence, 10_001);
+    VerifiedRange last = prefix.get(forkSequence - 1);
+    List<VerifiedRange> branch = fleet.extendFeed(author.authenticator, last, count + 1, 10_001);
+    FakeDevice phone = fleet.addFollower(DeviceClass.PHONE);
+    FakeDevice holder = fleet.addFollower(DeviceClass.LAPTOP);
+    FakeFleet.storeRanges(List.of(phone, holder), prefix);
+    FakeFleet.storeRanges(
+        List.of(phone), fleet.extendFeed(author.authenticator, last, count, 10_001));
+    FakeFleet.storeRanges(List.of(holder), branch);
+    holder.getLog().pruneBefore(floorSequence);
+
+    fleet.linkDevices(phone, holder);
+    fleet.advanceTime(20_000);
+
+    assertThat(phone.getLog().contains(branch.get(count).getEnd())).isTrue();
+    assertThat(phone.getLog().getFloors(author.id)).isEmpty();
   }
 
   @Test
