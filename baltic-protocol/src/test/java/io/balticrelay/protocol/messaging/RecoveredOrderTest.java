@@ -113,6 +113,33 @@ class RecoveredOrderTest {
         .containsExactly(getDependency(JOBS, job.id()));
   }
 
+  /** The retry stays a draft, because no holder of the second job is in reach. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void postNamesRecoveredOriginalUnlessANewDraftPrecedesItsRetry(boolean hasNewDraft) {
+    Post original = fleet.createPost(10);
+    author.service.postMessage(JOBS, original, failure -> {});
+    fleet.advanceTime(1_000);
+    Dependency firstJob = getDependency(JOBS, original.id());
+    Dependency secondJob = postSavedJobAndChat();
+    jobHolders.forEach(holder -> holder.store.openLog(JOBS).truncateRanges(1));
+    loseStore();
+    if (hasNewDraft) {
+      postMessage(JOBS);
+    }
+    author.service.postMessage(JOBS, original, failure -> {});
+    long chatId = postMessage(CHAT);
+    postMessage(JOBS);
+    linkToAllHolders();
+
+    List<Post> drafts = author.store.getOutbox().getPendingPosts(JOBS);
+    assertThat(drafts).hasSize(hasNewDraft ? 3 : 2);
+    assertThat(readHeader(CHAT, chatId).dependencies())
+        .extracting(Dependency::tag)
+        .containsExactlyInAnyOrder(
+            secondJob.tag(), hasNewDraft ? drafts.get(1).getTag() : firstJob.tag());
+  }
+
   @Test
   void restoredDraftFollowsNoMessageThatNamesIt() {
     author.disconnect();
