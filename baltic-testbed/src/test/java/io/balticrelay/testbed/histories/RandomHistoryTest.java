@@ -15,6 +15,7 @@ class RandomHistoryTest {
   static LongStream listSeeds() {
     // In 12_172_091, a reader needs the floor of the message that replaces a released retry.
     // In 88_400_530 and 88_500_372, pruned history returns after a successor in another channel.
+    // In 88_700_280, a feed forks above the floor of the other branch's holders.
     // The higher seeds have disk faults; journal/decisions/random-histories.md has their fixed
     // bugs.
     return LongStream.concat(
@@ -23,11 +24,13 @@ class RandomHistoryTest {
             12_172_091,
             88_400_530,
             88_500_372,
+            88_700_280,
             1_000_000_002_033L,
             1_000_000_002_141L,
             1_000_000_002_190L,
             1_000_000_004_577L,
             1_000_000_005_163L,
+            1_000_000_008_149L,
             // These have power losses.
             2_000_000_000_002L,
             2_000_000_000_006L));
