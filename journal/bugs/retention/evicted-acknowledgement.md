@@ -15,5 +15,11 @@ steps in the six seeds that I traced (71, 104 and 285, and 3000088800000 plus 27
 | Ignore the awaited acknowledgement in `FloorNegotiator` | Not kept: the cache would still poll up to 256 positions at each retry. |
 | A limited device polls no position for a request that it will not acknowledge | Chosen. A new branch still reaches it by a comparison. |
 
-`RemovedMessagesTest.requestToAcknowledgeEvictedPostsAddsNoGap` fails without the fix. My first two versions of it passed: the cache must link
+`BudgetHistoryTest.requestToAcknowledgeEvictedPostsAddsNoGap` fails without the fix. My first two versions of it passed: the cache must link
 again while the posts are unsaved, and another author must have displaced the whole feed.
+
+## Two more faults, from the next 300 seeds
+| Seeds | Cause | Rule | Test in `BudgetHistoryTest`, seen to fail without the fix |
+| --- | --- | --- | --- |
+| 3000000100182, `device_order` | A channel's first post omitted the dependencies on logs without bytes, as if retention had emptied them everywhere. An eviction empties only this device's. This may have been the cause of seed 3000000000069 too. | A cache keeps its entry in the post order. | `postFollowsOwnPostInEvictedChannel` |
+| 3000000100263 and 3000000100287, `false_receipt` | After a read error at the start, the follow is retried in 10 s. A peer opened the log as an archive meanwhile, without its `max_bytes`, and it acknowledged a post. | A limited channel that is opened in any other role is on demand until the follow. | `limitedDeviceIsNoHolderWhileReadErrorDelaysItsOptions` |

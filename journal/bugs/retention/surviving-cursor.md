@@ -1,7 +1,7 @@
 # A cursor that survived the loss of the store was not told of a pruned feed
 
 ## Problem
-Seed 3000000000086 had `silent_pruning` before a change of timing hid it. `RemovedMessagesTest.cursorThatSurvivesLossOfStoreIsToldOfPrunedFeed` reproduces it
+Seed 3000000000086 had `silent_pruning` before a change of timing hid it. `BudgetHistoryTest.cursorThatSurvivesLossOfStoreIsToldOfPrunedFeed` reproduces it
 from the description, without `max_bytes`. A reader has had only its device's own posts. The device loses its store, and fetches the same posts to the same offsets, so the cursor stays valid.
 `FloorGaps` gave no gap to floors within 12 hours of a log's first opening, since a new follower's readers begin above them. This reader had begun earlier.
 

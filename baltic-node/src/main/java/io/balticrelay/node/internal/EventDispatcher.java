@@ -4,6 +4,7 @@ import io.balticrelay.node.BalticNode;
 import io.balticrelay.node.NodeListener;
 import io.balticrelay.node.internal.state.FollowedChannels;
 import io.balticrelay.node.internal.state.StoredCredentials;
+import io.balticrelay.protocol.channel.FetchPriority;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.Credential;
 import io.balticrelay.protocol.identity.MemberId;
@@ -137,6 +138,14 @@ public final class EventDispatcher implements Membership.Listener, Messaging.Lis
   @Override
   public boolean wasChannelRead(ChannelId channel) {
     return engine.servedOffsets.hasEntries(channel);
+  }
+
+  @Override
+  public boolean isChannelLimited(ChannelId channel) {
+    String name = followedChannels.findName(channel);
+    return name != null
+        && (followedChannels.getMaxBytes(name) > 0
+            || followedChannels.getConfiguredPriority(name) == FetchPriority.ON_DEMAND);
   }
 
   @Override

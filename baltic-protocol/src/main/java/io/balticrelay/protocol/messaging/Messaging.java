@@ -242,6 +242,11 @@ public interface Messaging {
       return false;
     }
 
+    /** Returns whether the application follows {@code channel} with a limit, or on demand. */
+    default boolean isChannelLimited(ChannelId channel) {
+      return false;
+    }
+
     default void onCaughtUpChanged(ChannelId channel, boolean isCaughtUp) {}
 
     /** Reports that {@link #getPreview} has gained a range. */

@@ -9,7 +9,10 @@ import io.balticrelay.node.Cursor;
 import io.balticrelay.node.Message;
 import io.balticrelay.node.RetentionPolicies;
 import io.balticrelay.node.Subscription;
+import io.balticrelay.protocol.broadcast.GossipFrame;
 import io.balticrelay.protocol.channel.FetchPriority;
+import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.message.Dependency;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -21,8 +24,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** What readers are told of evicted and pruned messages, as fixed steps under the model. */
-class RemovedMessagesTest {
+/** Faults that random histories with budgets have found, as fixed steps under the same model. */
+class BudgetHistoryTest {
   private static final int DEVICE_COUNT = 6;
   private static final int MAX_BYTES = 8_192;
 
@@ -99,6 +102,56 @@ class RemovedMessagesTest {
         .isInstanceOfSatisfying(
             BalticException.class,
             failure -> assertThat(failure.getReason()).isEqualTo(Reason.PRUNED));
+  }
+
+  @Test
+  void postFollowsOwnPostInEvictedChannel() throws IOException {
+    postAndRead(phone, 1, phone);
+    phone.application.evictChannel(channel);
+    world.runFor(120_000);
+    ModelChannel other = new ModelChannel("other", null);
+    world.channels.add(other);
+    world.devices.forEach(
+        device -> device.application.followChannel(other, FetchPriority.NORMAL, 0));
+    List<Dependency> dependencies = new ArrayList<>();
+    world.frameRewriters.put(
+        phone,
+        frame -> {
+          if (frame instanceof GossipFrame gossip) {
+            dependencies.addAll(gossip.range().posts().get(0).header().dependencies());
+          }
+          return frame;
+        });
+
+    ModelPost post = world.addPost(phone, other, "post#" + world.posts.size());
+    world.runFor(10_000);
+    world.awaitResult(phone.application.submitPosts(List.of(post)));
+    world.runFor(10_000);
+
+    assertThat(dependencies)
+        .extracting(Dependency::channel)
+        .containsOnly(ChannelId.fromName(channel.name));
+  }
+
+  @Test
+  void limitedDeviceIsNoHolderWhileReadErrorDelaysItsOptions() {
+    postAndRead(author, 1, phone);
+    // Two other members cannot complete the handover, so the log is not marked as a cache.
+    List.of(1, 4, 5).forEach(index -> world.devices.get(index).closeProcess());
+    phone.application.limitChannel(channel, MAX_BYTES);
+    postAndRead(author, 1, phone);
+    phone.closeProcess();
+    world.devices.get(1).bringOnline();
+    world.runFor(10_000);
+
+    phone.hasDiskFault = true;
+    phone.isUnreadable = path -> path.toString().matches(".*/channel-\\w+/state");
+    phone.bringOnline();
+    world.runFor(1_000);
+    phone.isUnreadable = path -> false;
+    world.runFor(60_000);
+
+    assertThat(world.posts.get(1).savedMillis).isEqualTo(ModelPost.NEVER);
   }
 
   private List<Message> readAfter(Cursor cursor) {
