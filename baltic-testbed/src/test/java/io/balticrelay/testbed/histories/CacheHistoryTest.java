@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.balticrelay.node.History;
 import io.balticrelay.node.HistoryQuery;
+import io.balticrelay.node.RetentionPolicies;
 import io.balticrelay.protocol.channel.FetchPriority;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -61,6 +63,32 @@ class CacheHistoryTest {
     submitPosts(List.of(first));
 
     checkPromises();
+  }
+
+  @Test
+  void cacheReportsGapForRetryThatItsAuthorCannotCheck() throws IOException {
+    reader.application.limitChannel(channel, MAX_BYTES);
+    channel.recordPolicy(1);
+    String policy = RetentionPolicies.signPolicy(world.authority, channel.name, 1, 1);
+    world.awaitResult(author.getNode().applyRetention(channel.name, policy));
+    world.runFor(30_000);
+    ModelPost first = postMessages(1, 10).get(0);
+    for (int round = 0; round < 5; round++) {
+      postMessages(30, 1_000);
+    }
+    world.devices.forEach(device -> device.freezeProcess(false));
+    world.runFor(TimeUnit.DAYS.toMillis(2));
+    checkPromises();
+    recoverAuthor();
+
+    submitPosts(List.of(first));
+    reader.application.deviceReader.readToEnd();
+    ModelPost next = postMessages(1, 10).get(0);
+
+    new QuietPeriod(world, world.devices).runChecks();
+    // The model knows that the withheld post is a repeat, which the cache cannot know.
+    assertThat(world.violations).containsOnlyKeys("false_pruned");
+    assertThat(reader.application.deviceReader.deliveredPosts.get(next.index)).isTrue();
   }
 
   @Test
