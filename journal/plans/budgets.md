@@ -18,13 +18,14 @@ Real processes on loopback, on a busy machine, by `scripts/benchmarks/measure_ph
 ## Next steps
 1. Trace and fix the failing histories. Seeds change with the timing of any commit, so run 300 again (6 minutes on two threads).
    The numbers below are added to 3000000000000. Seeds 56, 114, 235 and 254 are fixed; [the traces](../bugs/retention/budget-histories.md) have the state of the others.
-   - Nine have a `duplicate` (16, 74, 246) or `page_duplicate` (13, 56, 114, 142, 179, 254). The known cause is a post that is signed again after a
-     cache has dropped its tombstone, or that a peer's page has twice; I did not trace each seed. 142 also has `false_complete`, and 254 `page_order`.
+   - The repeats and the wrong pages are [fixed](../decisions/repeats-at-caches.md). At 54cc6b55, 297 of the 300 seeds from 3000 pass. The others:
+     - 3114, `gap` and `order`, without a cache: a retry on a new branch follows posts in another channel, which follow the original's successors. The
+       reader has the retry first, and `StreamMerger` does not hold the successors of the original, which has no offset. Holding them alone would be a cycle.
+     - 3073, `false_receipt`: a limited device started while its `state` was unreadable, and acknowledged a post. The cause is inferred from the trace.
+     - 3207, `device_order`, untraced.
    - Four `false_pruned` (7, 71, 219, 285). In those that I read, a cache reports a gap although its reader has had every message. Untraced.
    - `false_caught_up` (235), on a device without a limit, with `since`, wrong clocks and a migrated store. Peers were on demand; whether that matters is unknown.
    - Seen only before the landing, and not fixed: `device_order` (69), under the same conditions as 235.
-   - Likewise a `duplicate` (158): a cache is restored from a backup, and a cursor of the replaced store lies below the floor. The reader gets `pruned`
-     instead of `offset_mismatch`, and then repeats a message. A guess: the tombstone with that offset's prefix hash was dropped.
    - Likewise `silent_pruning` (86), on a device without a limit: it loses its store, refetches the same own messages, and so an old cursor stays
      valid. Probably `FloorGaps` lets the recent first opening cover the pruned floors, so that reader is told nothing.
 2. Item 1. Eviction added no kind of floor, but no class was merged. Extend `ProvisionalFloors` into one `FeedBounds` that takes over the floor logic
