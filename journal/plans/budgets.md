@@ -21,7 +21,6 @@ Real processes on loopback, on a busy machine, by `scripts/benchmarks/measure_ph
    - The repeats and the wrong pages are [fixed](../decisions/repeats-at-caches.md). At 54cc6b55, 297 of the 300 seeds from 3000 pass. The others:
      - 3114, `gap` and `order`, without a cache: a retry on a new branch follows posts in another channel, which follow the original's successors. The
        reader has the retry first, and `StreamMerger` does not hold the successors of the original, which has no offset. Holding them alone would be a cycle.
-     - 3073, `false_receipt`: a limited device started while its `state` was unreadable, and acknowledged a post. The cause is inferred from the trace.
      - 3207, `device_order`, untraced.
    - Four `false_pruned` (7, 71, 219, 285). In those that I read, a cache reports a gap although its reader has had every message. Untraced.
    - `false_caught_up` (235), on a device without a limit, with `since`, wrong clocks and a migrated store. Peers were on demand; whether that matters is unknown.
