@@ -49,6 +49,30 @@ class ReplicaTest {
   }
 
   @Test
+  void archiveOfBusyChannelIsVisitedOnceByEachNeighbor() {
+    List<FakeDevice> laptops = fleet.addMesh(4);
+    fleet.linkToAll(author, laptops);
+    laptops.get(0).postMessage();
+    fleet.advanceTime(1_000);
+    author.service.unfollowChannel(CHANNEL);
+    fleet.advanceTime(30_000);
+    author.restartProcess();
+    fleet.linkToAll(author, laptops);
+
+    for (int index = 0; index < 40; index++) {
+      FakeDevice poster = fleet.addFollower(DeviceClass.PHONE);
+      fleet.linkToAll(poster, laptops);
+      poster.postMessage();
+      fleet.advanceTime(250);
+      fleet.linkDevices(poster, author);
+      fleet.advanceTime(250);
+    }
+
+    assertThat(author.getCounter("archives_served")).isEqualTo(laptops.size() + 40);
+    assertThat(author.getLog().getMessageCount()).isEqualTo(1);
+  }
+
+  @Test
   void archiveIsAdvertisedAndBecomesReplicaWhenSuccessorsAreGone() {
     List<FakeDevice> laptops = fleet.addMesh(3);
     fleet.linkToAll(author, laptops);
