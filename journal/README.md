@@ -574,6 +574,7 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 
 ## Bugs: saving
 
+- [An archive of a busy channel was visited without end](bugs/saving/archive-visit-loop.md)
 - [A logged post whose outbox block was damaged was never saved](bugs/saving/damaged-outbox-forgets-logged-post.md)
 - [A replica acknowledged posts before its large log was checked](bugs/saving/damaged-replica-acknowledges-unchecked.md)
 - [doctor reported a repaired own feed](bugs/saving/doctor-stale-own-feed.md)
