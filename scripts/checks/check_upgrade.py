@@ -142,6 +142,7 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=1)
     options = parser.parse_args()
     with Cluster(options.old_launcher) as cluster:
+        cluster.retried_statuses = {429}  # A migrated store must not answer 503 `damaged`.
         UpgradeCheck(options, cluster).run_check()
 
 
