@@ -1,0 +1,148 @@
+"""Checks the attachments of a record against promise 1 and docs/attachments.md."""
+
+from __future__ import annotations
+
+import math
+import random
+import zlib
+from dataclasses import dataclass, field
+from operator import itemgetter
+from typing import Any
+
+PLAINTEXT_MARKER = "PLAINTEXT-MARKER"
+ATTACHMENT_KINDS = dict.fromkeys(
+    ("attachment_reply", "attachment_corrupt", "attachment_holder_lacks", "attachment_forgotten", "attachment_never_saved", "attachment_lost"), "attachments.md"
+)
+
+Event = dict[str, Any]
+
+
+def create_content(size: int) -> bytes:
+    return (PLAINTEXT_MARKER.encode() + random.Random(size).randbytes(size))[:size]
+
+
+@dataclass
+class Attachment:
+    put: Event
+    saved_time: float = math.inf
+    holder_disks: dict[str, float] = field(default_factory=dict)  # disk -> the time of the first reply that names it
+    deletion_time: float = math.inf  # The start of the author's first request that may have deleted it.
+
+
+class AttachmentChecks:
+    def __init__(self, checker: Any) -> None:
+        """checker is the Checker, with its model built."""
+        self._checker = checker
+        self._events: dict[str, list[Event]] = checker.events
+        self._attachments = {event["size"]: Attachment(event) for event in self._events["attachment_put"] if event["status"] in (200, 202)}
+        self._damage_times: dict[int, dict[str, float]] = {size: {} for size in self._attachments}
+        for event in self._events["attachment_damage"]:
+            self._damage_times.setdefault(event["size"], {}).setdefault(event["disk"], event["time"])
+        for times in self._damage_times.values():
+            checker.inherit_times(times)
+        for event in self._events["attachment_delete"]:
+            attachment = self._attachments[event["size"]]
+            if event["node"] == attachment.put["node"]:
+                attachment.deletion_time = min(attachment.deletion_time, event["start"])
+
+    def run_checks(self) -> None:
+        self._check_states()
+        self._check_content()
+        self._check_copies()
+        self._check_final_fetches()
+
+    def _report(self, kind: str, event: Event, text: str) -> None:
+        put = self._attachments[event["size"]].put
+        self._checker.report(kind, f"{event['disk']} at {event['time']}: attachment {event['size']} (put at {put['start']} on {put['disk']}/{put['channel']}) {text}")
+
+    def _is_expired(self, attachment: Attachment, time: float) -> bool:
+        checker = self._checker
+        return attachment.put["channel"] in checker.setup["retained_channels"] and any(attachment.put["start"] < expiry < time for expiry in checker.expiry_times)
+
+    def _is_intact(self, attachment: Attachment, disk: str, time: float) -> bool:
+        return self._damage_times[attachment.put["size"]].get(disk, math.inf) > time
+
+    def _check_states(self) -> None:
+        """Checks the author's replies, and collects the holders."""
+        checker = self._checker
+        for event in sorted(self._events["attachment_put"] + self._events["attachment_status"], key=itemgetter("time")):
+            if event["status"] not in (200, 202):
+                continue
+            attachment, reply = self._attachments[event["size"]], event["reply"]
+            put, state = attachment.put, reply.get("state")
+            if reply["size"] != event["size"] or event is put and (event["status"], state) not in ((200, "saved"), (202, "stored")):
+                self._report("attachment_reply", event, f"has the reply {event['status']} {reply}")
+            if event["disk"] != put["disk"] or event["time"] > attachment.deletion_time and state != "saved":
+                continue
+            if state == "saved":
+                self._add_holders(attachment, event)
+            elif self._is_expired(attachment, event["time"]) and attachment.saved_time < event["time"]:
+                continue
+            elif state is None:
+                if not self._is_expired(attachment, event["time"]):
+                    self._report("attachment_forgotten", event, "has no state")
+            elif attachment.saved_time < event["start"] and not any(time < event["time"] for time in checker.revocation_times.values()):
+                if checker.has_condition(event["node"], "disk_error", event["start"], event["time"]):
+                    checker.excuses["attachment_stored_during_disk_error"] += 1
+                else:
+                    self._report("attachment_reply", event, f"is stored; it was saved at {attachment.saved_time}")
+            elif event.get("is_final") and self._is_intact(attachment, put["disk"], event["time"]):
+                self._report("attachment_never_saved", event, "is stored")
+
+    def _add_holders(self, attachment: Attachment, event: Event) -> None:
+        checker, put = self._checker, attachment.put
+        holders = [checker.names.get(holder) for holder in event["reply"]["holders"]]
+        if len(set(holders)) != len(holders) or len(holders) < 3 or None in holders or put["node"] in holders:
+            self._report("attachment_reply", event, f"has the holders {holders}")
+            return
+        attachment.saved_time = min(attachment.saved_time, event["time"])
+        for holder in holders:
+            if checker.budgets.is_limited(holder, put["channel"], put["start"], event["time"], has_option=True):
+                self._report("limited_holder", event, f"is saved on {holder}")
+            disk = checker.get_disk(holder, event["time"])
+            if checker.disks[disk]["time"] < put["start"]:
+                attachment.holder_disks.setdefault(disk, event["time"])
+        checker.inherit_times(attachment.holder_disks)
+
+    def _check_content(self) -> None:
+        for event in self._events["attachment_get"]:
+            if event["status"] in (200, 206):
+                expected = create_content(event["size"])[event["offset"] : event["end"]][: event["received_count"]]
+                if (len(expected), zlib.crc32(expected)) != (event["received_count"], event["crc"]):
+                    self._report("attachment_corrupt", event, f"has wrong bytes in the {event['received_count']} from offset {event['offset']}")
+
+    def _check_copies(self) -> None:
+        """A holder, and an author that has not deleted its copy, count and return every byte without a peer. A holder refuses the deletion."""
+        for event in self._events["attachment_status"] + self._events["attachment_get"] + self._events["attachment_delete"]:
+            attachment, disk = self._attachments[event["size"]], event["disk"]
+            is_own = disk == attachment.put["disk"] and event["time"] < attachment.deletion_time
+            if not is_own and attachment.holder_disks.get(disk, math.inf) > event["start"]:
+                continue
+            if self._is_expired(attachment, event["time"]) or not self._is_intact(attachment, disk, event["time"]):
+                self._checker.excuses["attachment_copy_damaged_or_expired"] += 1
+                continue
+            if event["type"] == "attachment_get":
+                is_missing = event["purpose"] == "offline" and event["received_count"] < event["size"]
+            else:
+                is_missing = event["status"] == 200 and (event["type"] == "attachment_delete" or event["reply"]["storedBytes"] < event["size"])
+            if is_missing and self._checker.has_condition(event["node"], "disk_error", event["start"] - 5, event["time"]):
+                self._checker.excuses["error_during_disk_error"] += 1
+            elif is_missing:
+                self._report("attachment_forgotten" if is_own else "attachment_holder_lacks", event, f"gets {event['status']} {event['reply']} from {event['type']}")
+
+    def _check_final_fetches(self) -> None:
+        """One intact holder is enough, and so is a retirement that has confirmed other holders."""
+        checker, last_fetches = self._checker, {}
+        for event in self._events["attachment_get"]:
+            if event["purpose"] == "final":
+                last_fetches[event["size"], sum(end["time"] < event["time"] for end in self._events["phase_end"])] = event
+        for event in last_fetches.values():
+            attachment, time = self._attachments[event["size"]], event["time"]
+            if event["received_count"] == event["size"] or self._is_expired(attachment, time):
+                continue
+            copies = {disk: start for disk, start in attachment.holder_disks.items() if self._is_intact(attachment, disk, time)}
+            disks = [disk for disk in copies if checker.disks[disk]["time"] < time < checker.disks[disk]["end"]]
+            if disks or checker.is_handed_over(copies, time):
+                self._report("attachment_lost", event, f"gets {event['status']} and {event['received_count']} bytes; intact holders: {disks}")
+            else:
+                checker.excuses["every_attachment_copy_erased"] += 1
