@@ -2025,3 +2025,8 @@ shard count. The assertions and times are unchanged.
 
 Members no longer store expired roots, so no test can delete that record. The case in which 180 members lacked it is deleted. The one in which all lack it, formerly an
 expected failure, keeps its restarts, times and assertion.
+
+## `order/joint_join_claims_caught_up`
+
+Its seeder moved to `SeedAuthors.java`, and writes its statements under the kind "note 1" instead of "name 1". A node now takes name statements out of the comparison,
+which would have removed the script's trigger. Their size and number, the times and the check are unchanged.

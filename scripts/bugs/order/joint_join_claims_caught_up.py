@@ -142,71 +142,13 @@ def wait_until_caught_up(nodes, timeout_s=90):
     return time.monotonic() - start
 
 
-SEEDER_SOURCE = r"""
-import io.balticrelay.node.identity.*;
-import io.balticrelay.protocol.identity.*;
-import io.balticrelay.protocol.message.*;
-import io.balticrelay.protocol.channel.Statement;
-import io.balticrelay.protocol.wire.WireWriter;
-import io.balticrelay.store.DiskStore;
-import java.nio.ByteBuffer;
-import java.nio.file.Path;
-import java.util.*;
-import java.util.stream.IntStream;
-
-/** Writes what a follower stores after each author has posted once in its channels: the message, and the name statement. */
-public class SeedAuthors {
-  record Entry(VerifiedRange range, String key, byte[] statement) {}
-
-  public static void main(String[] arguments) throws Exception {
-    Authority authority = Authority.loadKey(Path.of(arguments[0]));
-    Path directory = Path.of(arguments[1]);
-    int channelCount = Integer.parseInt(arguments[2]), deviceCount = Integer.parseInt(arguments[3]), authorCount = Integer.parseInt(arguments[4]);
-    boolean hasNames = Boolean.parseBoolean(arguments[5]);
-    var roster = Authority.class.getDeclaredField("roster"); // Skips two synced roster files for each device.
-    roster.setAccessible(true);
-    roster.set(authority, null);
-    List<DeviceIdentity> devices = IntStream.range(0, deviceCount).parallel()
-        .mapToObj(index -> authority.enrollDevice(DeviceClass.PHONE, hasNames ? "Worker " + index : null)).toList();
-    Queue<Runnable> tasks = new ArrayDeque<>();
-    long startMillis = System.currentTimeMillis() - 3_600_000;
-    String suffix = "-" + Identifiers.formatHex(Identifiers.hashToLong("name 1".getBytes())) + "-" + Identifiers.formatHex(0);
-    try (DiskStore store = DiskStore.open(directory.resolve("store"), DeviceIdentity.loadIdentity(directory).getMemberId(), tasks::add, tasks::add)) {
-      for (int channelIndex = 0; channelIndex < channelCount; channelIndex++) {
-        ChannelId channel = ChannelId.fromName("c" + channelIndex);
-        int firstIndex = channelIndex * authorCount;
-        List<Entry> entries = IntStream.range(0, authorCount).parallel().mapToObj(index -> {
-          DeviceIdentity device = devices.get((firstIndex + index) % deviceCount);
-          Post post = new Post(firstIndex + index + 1, new MessageHeader(startMillis + index, startMillis + index, List.of()), ByteBuffer.wrap(new byte[100]));
-          return new Entry(device.signRange(channel, 1, Hash.ZERO, List.of(post)), "statement-" + device.getMemberId() + suffix, !hasNames ? null
-              : WireWriter.encodeValue(new Statement("name 1", 0, 0, device.getNameCertificate(), device.getCredential(), com.google.protobuf.ByteString.copyFrom(
-                  device.signStatement(Statement.SIGNATURE_KIND, Statement.encodeSubject(channel, "name 1", 0, 0, device.getNameCertificate()))))::writeTo));
-        }).toList();
-        var log = store.openLog(channel);
-        for (Entry entry : entries) {
-          log.appendRange(entry.range);
-          if (hasNames) {
-            store.getChannelState(channel).writeValue(entry.key, entry.statement);
-          }
-        }
-        store.syncWrites(failure -> {});
-        while (!tasks.isEmpty()) {
-          tasks.remove().run();
-        }
-      }
-    }
-  }
-}
-"""
-
-
 def seed_store(cluster, node, device_count, author_count, has_names):
     """Gives the stopped node one 100-byte message from each of author_count authors in each channel, with the product's own classes."""
     launcher = Path(BALTIC).resolve()
     library = next(path for path in (launcher.parent.parent / "lib", launcher.parent / "baltic-cli/target/baltic/lib") if (path / "baltic.jar").exists())
-    source = cluster.directory / "SeedAuthors.java"
-    source.write_text(SEEDER_SOURCE)
-    arguments = [cluster.authority, node.directory, len(node.channels), device_count, author_count, has_names]
+    source = Path(__file__).with_name("SeedAuthors.java")
+    # The node would move statements of the kind "name 1" out of the comparison. It replicates an unknown kind of the same size.
+    arguments = [cluster.authority, node.directory, len(node.channels), device_count, author_count, "note 1" if has_names else ""]
     command = ["java", "-Xmx4g", "-XX:+UseParallelGC", f"-Djava.library.path={library / 'native'}", "-cp", library / "baltic.jar", source, *arguments]
     subprocess.run(list(map(str, command)), check=True)
 

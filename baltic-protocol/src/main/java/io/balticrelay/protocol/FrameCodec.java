@@ -28,6 +28,8 @@ import io.balticrelay.protocol.membership.Search;
 import io.balticrelay.protocol.membership.SearchReply;
 import io.balticrelay.protocol.membership.ViewUpdate;
 import io.balticrelay.protocol.membership.Walk;
+import io.balticrelay.protocol.names.NameRequest;
+import io.balticrelay.protocol.names.NameResponse;
 import io.balticrelay.protocol.reconciliation.DigestFrame;
 import io.balticrelay.protocol.reconciliation.PreviewRequestFrame;
 import io.balticrelay.protocol.reconciliation.RequestFrame;
@@ -134,6 +136,8 @@ public final class FrameCodec {
           DigestFrame.readFrom(ChannelId.readFrom(reader), reader);
       case FrameTypes.ARCHIVE -> ArchiveFrame.readFrom(ChannelId.readFrom(reader), reader);
       case FrameTypes.SHARED_STATEMENT -> new SharedStatementFrame(Statement.readFrom(reader));
+      case FrameTypes.NAME_REQUEST -> NameRequest.readFrom(reader);
+      case FrameTypes.NAME_RESPONSE -> NameResponse.readFrom(reader);
       case FrameTypes.CLOCK -> ClockFrame.readFrom(reader);
       default -> AttachmentFrame.readFrom(type, reader);
     };

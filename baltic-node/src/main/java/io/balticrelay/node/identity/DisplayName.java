@@ -2,13 +2,13 @@ package io.balticrelay.node.identity;
 
 import com.google.protobuf.ByteString;
 import io.balticrelay.protocol.identity.Credential;
+import io.balticrelay.protocol.identity.NameCertificate;
 import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 
-/** Name certificates: the authority's signature of a device's key and name, then the UTF-8 name. */
+/** Validates, signs and verifies {@link NameCertificate#signedName}. */
 final class DisplayName {
-  private static final String KIND = "display name 1";
-  private static final int MAX_BYTES = 128;
+  private static final int MAX_BYTES = NameCertificate.MAX_NAME_BYTES;
 
   /** Control characters, line separators, invalid Unicode and bidirectional overrides. */
   private static final String NAME_PATTERN =
@@ -26,24 +26,17 @@ final class DisplayName {
               + " bytes of valid UTF-8, without control characters or surrounding white space");
     }
     ByteString text = ByteString.copyFromUtf8(name);
-    return ByteString.copyFrom(authority.signStatement(KIND, encodeSubject(device, text)))
+    return ByteString.copyFrom(
+            authority.signStatement(
+                NameCertificate.SIGNATURE_KIND,
+                NameCertificate.encodeSubject(device.getPublicKey(), text)))
         .concat(text);
   }
 
   /** Returns null unless the authority of {@code verifier} has signed it for {@code device}. */
   static @Nullable String verifyName(
       DeviceIdentity verifier, Credential device, ByteString certificate) {
-    if (certificate.size() <= Credential.SIGNATURE_BYTES) {
-      return null;
-    }
-    byte[] signature = certificate.substring(0, Credential.SIGNATURE_BYTES).toByteArray();
-    ByteString text = certificate.substring(Credential.SIGNATURE_BYTES);
-    return verifier.isSignedByAuthority(KIND, encodeSubject(device, text), signature)
-        ? text.toStringUtf8()
-        : null;
-  }
-
-  private static byte[] encodeSubject(Credential device, ByteString name) {
-    return ByteString.copyFrom(device.getPublicKey()).concat(name).toByteArray();
+    NameCertificate name = NameCertificate.of(device, certificate);
+    return name.isAuthentic(verifier::isSignedByAuthority) ? name.decodeName() : null;
   }
 }

@@ -200,7 +200,7 @@ public final class NodeEngine implements PrivacyHost {
             followedChannels.addChannel(followedChannels.resolveName(name), options));
 
     authenticator = new DeviceAuthenticator(identity, scheduler, threads.getCryptoExecutor());
-    authorNames = new AuthorNames(identity, authenticator);
+    authorNames = new AuthorNames(identity, store.getNames());
     revocations = new RevocationFile(settings.dataDirectory, diskReads);
     services =
         new NodeServices(
@@ -337,7 +337,6 @@ public final class NodeEngine implements PrivacyHost {
       // A post can precede applyChannel, which waits for its retry after a read error.
       followedChannels.applyChannel(name, protocol.getMessaging());
       attachedStatements.add(statements);
-      authorNames.attachChannel(channel, statements);
       privateChannels.attachChannel(name, statements);
     }
   }

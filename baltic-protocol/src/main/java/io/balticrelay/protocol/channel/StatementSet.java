@@ -48,6 +48,8 @@ public final class StatementSet implements ReconciledSet<Statement> {
 
   private static final String KEY_PREFIX = "statement-";
 
+  private static final String NAME_KEY_SUFFIX = createKeySuffix(NameStatements.KIND, 0);
+
   /** Equal versions are ordered by their fingerprints, so that all members keep the same one. */
   private static final Comparator<Entry> VERSION_ORDER =
       Comparator.comparingLong((Entry entry) -> entry.statement.version())
@@ -119,10 +121,19 @@ public final class StatementSet implements ReconciledSet<Statement> {
     this.authenticator = context.getAuthenticator();
     this.sharedQuota = context.getSharedQuota();
     this.pendingWrites = context.getPendingStateWrites();
+    Map<String, Statement> names = new HashMap<>(0);
     for (String stateKey : state.listKeys(KEY_PREFIX)) {
-      loadEntry(stateKey, state.readValue(stateKey));
+      byte[] bytes = Objects.requireNonNull(state.readValue(stateKey));
+      if (stateKey.endsWith(NAME_KEY_SUFFIX)) {
+        names.put(stateKey, WireReader.decodeValue(ByteBuffer.wrap(bytes), Statement::readFrom));
+      } else {
+        loadEntry(stateKey, bytes);
+      }
     }
     pendingWrites.getUpdates(channel).forEach(this::loadEntry);
+    if (!names.isEmpty()) {
+      NameStatements.moveNames(names, state, context);
+    }
   }
 
   private void loadEntry(String stateKey, byte @Nullable [] bytes) {
@@ -304,13 +315,14 @@ public final class StatementSet implements ReconciledSet<Statement> {
   }
 
   private static String createStateKey(Statement statement) {
-    long kindHash = Identifiers.hashToLong(ByteString.copyFromUtf8(statement.kind()).toByteArray());
     return KEY_PREFIX
         + Objects.toString(statement.getSignerId(), "authority")
-        + "-"
-        + Identifiers.formatHex(kindHash)
-        + "-"
-        + Identifiers.formatHex(statement.key());
+        + createKeySuffix(statement.kind(), statement.key());
+  }
+
+  private static String createKeySuffix(String kind, long key) {
+    long kindHash = Identifiers.hashToLong(ByteString.copyFromUtf8(kind).toByteArray());
+    return "-" + Identifiers.formatHex(kindHash) + "-" + Identifiers.formatHex(key);
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.balticrelay.protocol.messaging;
 
 import io.balticrelay.protocol.broadcast.EagerPeerPolicy;
 import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.names.NameExchange;
 import io.balticrelay.protocol.reconciliation.FetchServices;
 import io.balticrelay.protocol.reconciliation.RangeServer;
 import io.balticrelay.protocol.replication.Publisher;
@@ -23,5 +24,6 @@ record SharedServices(
     SendScheduler sendScheduler,
     Publisher publisher,
     DependencyReporter dependencyReporter,
+    NameExchange names,
     Function<ChannelId, HoldingTimes> holdingTimes,
     Messaging.Listener listener) {}

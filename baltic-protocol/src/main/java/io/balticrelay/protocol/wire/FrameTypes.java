@@ -51,6 +51,8 @@ public final class FrameTypes {
   public static final int APPLICATION_DIGEST = 78;
   public static final int ARCHIVE = 79;
   public static final int SHARED_STATEMENT = 80;
+  public static final int NAME_REQUEST = 84;
+  public static final int NAME_RESPONSE = 85;
 
   public static final int PREVIEW_REQUEST = 96;
 

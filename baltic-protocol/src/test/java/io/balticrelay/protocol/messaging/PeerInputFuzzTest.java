@@ -31,7 +31,7 @@ class PeerInputFuzzTest {
     List<byte[]> frames = new ArrayList<>(new LinkedPair().local.receivedFrames);
     for (ReleasedFramesTest.EncodedFrame frame : ReleasedFramesTest.readFrames()) {
       byte[] bytes = frame.parseBytes();
-      if (bytes[0] >= FrameTypes.CONTROL_LIMIT) {
+      if (bytes[0] >= FrameTypes.CONTROL_LIMIT && !frame.className().startsWith("Name")) {
         // A node ignores the frames of a channel that it does not carry.
         ByteBuffer.wrap(bytes).putLong(1, FakeFleet.CHANNEL.value());
       }

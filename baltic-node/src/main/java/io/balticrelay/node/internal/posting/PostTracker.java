@@ -427,7 +427,7 @@ public final class PostTracker {
         store.requireWritable();
         // The followed set changes on another thread, possibly just before the protocol is told.
         channelAttacher.accept(channelName);
-        services.authorNames().publishName(channel);
+        services.authorNames().publishName();
         if (store.getOutbox().getPendingChannels().isEmpty()) {
           lastProgressMillis = scheduler.getTimeMillis();
         }

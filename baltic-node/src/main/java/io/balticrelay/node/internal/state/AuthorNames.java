@@ -1,85 +1,57 @@
 package io.balticrelay.node.internal.state;
 
-import com.google.protobuf.ByteString;
 import io.balticrelay.node.identity.DeviceIdentity;
-import io.balticrelay.protocol.channel.Statement;
-import io.balticrelay.protocol.channel.StatementSet;
-import io.balticrelay.protocol.identity.ChannelId;
-import io.balticrelay.protocol.identity.Credential;
 import io.balticrelay.protocol.identity.MemberId;
-import io.balticrelay.protocol.port.Authenticator;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
+import io.balticrelay.protocol.identity.NameCertificate;
+import io.balticrelay.protocol.port.NameStore;
+import io.balticrelay.protocol.port.StoreException;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
-/** Display names. A device publishes its own as a statement in each channel where it posts. */
+/** Display names, with a cache that saves a disk read for most delivered messages. */
 public final class AuthorNames {
-  private static final String KIND = "name 1";
+  private static final int CACHE_SIZE = 8192;
+
+  private record Entry(MemberId member, String name) {}
 
   private final DeviceIdentity identity;
-  private final Authenticator authenticator;
-  private final Map<MemberId, Certificate> certificates = new ConcurrentHashMap<>();
+  private final NameStore store;
+  private final AtomicReferenceArray<Entry> cache = new AtomicReferenceArray<>(CACHE_SIZE);
 
-  /** The channels that lack this device's name. Confined to the protocol thread. */
-  private final Map<ChannelId, StatementSet> unpublishedChannels = new HashMap<>();
-
-  public AuthorNames(DeviceIdentity identity, Authenticator authenticator) {
+  public AuthorNames(DeviceIdentity identity, NameStore store) {
     this.identity = identity;
-    this.authenticator = authenticator;
+    this.store = store;
   }
 
-  /** Reads the present and future names of a channel. Runs on the protocol thread. */
-  public void attachChannel(ChannelId channel, StatementSet statements) {
-    if (!identity.getNameCertificate().isEmpty()) {
-      unpublishedChannels.put(channel, statements);
-    }
-    statements.getStatements(KIND).forEach(statement -> indexStatement(channel, statement));
-    statements.addListener(statement -> indexStatement(channel, statement));
-  }
-
-  /** Runs on the protocol thread, before each post. */
-  public void publishName(ChannelId channel) {
-    StatementSet statements = unpublishedChannels.get(channel);
-    if (statements != null) {
-      statements.addStatement(
-          Statement.sign(authenticator, channel, KIND, 0, 0, identity.getNameCertificate()));
+  /**
+   * Stores this device's name, so that peers get it. Runs on the protocol thread, before each post.
+   */
+  public void publishName() {
+    if (!identity.getNameCertificate().isEmpty()
+        && !store.containsName(identity.getMemberId())
+        && identity.getDisplayName() != null) {
+      try {
+        store.writeName(
+            NameCertificate.of(identity.getCredential(), identity.getNameCertificate()));
+      } catch (StoreException expected) {
+        // The store has reported it, and the next post tries again.
+      }
     }
   }
 
-  /** Returns null if no valid name of {@code member} has arrived. Any thread may call it. */
+  /** Returns null if no name of {@code member} has arrived. Any thread may call it. */
   public @Nullable String findName(MemberId member) {
-    Certificate certificate = certificates.get(member);
-    return certificate == null ? null : certificate.getName();
-  }
-
-  private void indexStatement(ChannelId channel, Statement statement) {
-    Credential signer = statement.signer();
-    if (signer != null && statement.kind().equals(KIND)) {
-      certificates.put(signer.getMemberId(), new Certificate(signer, statement.body()));
-      if (signer.getMemberId().equals(identity.getMemberId())) {
-        unpublishedChannels.remove(channel);
-      }
+    int index = (int) member.value() & (CACHE_SIZE - 1);
+    Entry cached = cache.get(index);
+    if (cached != null && cached.member.equals(member)) {
+      return cached.name;
     }
-  }
-
-  /** Verified at its first use, so that a start checks no signature. */
-  private final class Certificate {
-    private final Credential device;
-    private @Nullable ByteString unverifiedBytes;
-    private @Nullable String name;
-
-    Certificate(Credential device, ByteString bytes) {
-      this.device = device;
-      this.unverifiedBytes = bytes;
+    NameCertificate certificate = store.readName(member);
+    if (certificate == null) {
+      return null;
     }
-
-    synchronized @Nullable String getName() {
-      if (unverifiedBytes != null) {
-        name = identity.verifyName(device, unverifiedBytes);
-        unverifiedBytes = null;
-      }
-      return name;
-    }
+    Entry entry = new Entry(member, certificate.decodeName());
+    cache.set(index, entry);
+    return entry.name;
   }
 }
