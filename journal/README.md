@@ -43,6 +43,7 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [CPU time of a return, a live message and a post](decisions/data-path-cpu.md)
 - [Dependency evidence has no scan limits](decisions/dependency-evidence-without-limits.md)
 - [The device stream](decisions/device-stream.md)
+- [Display names: one file for the device, fetched by id](decisions/display-names.md)
 - [A depth for each source, and a budget only behind a queue](decisions/download-budget.md)
 - [Durable renames](decisions/durable-renames.md)
 - [Emulating random ports, TCP and sites; text payloads](decisions/emulated-nats.md)
