@@ -117,7 +117,7 @@ final class DatagramTunnel {
     }
     int delayMicros =
         isOnLan ? 0 : crossUplink(IP_AND_UDP_HEADER_BYTES + packet.content().readableBytes());
-    if (delayMicros < 0) {
+    if (delayMicros < 0 || firewall.isVanished(realRecipient)) {
       return false;
     }
     DatagramPacket redirected = new DatagramPacket(packet.content(), realRecipient);

@@ -9,7 +9,9 @@ import io.netty.channel.EventLoop;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -39,10 +41,13 @@ public final class Firewall {
   volatile @Nullable TicketGate gate;
   volatile boolean isSuspended;
 
+  final Set<StreamHandler> streams = ConcurrentHashMap.newKeySet();
+
   private final SiteMemory site;
   private final DatagramTunnel tunnel = new DatagramTunnel(this);
   private volatile boolean isSilent;
   private volatile Predicate<InetSocketAddress> isPartitioned = address -> false;
+  private volatile Predicate<InetSocketAddress> isVanished = address -> false;
 
   /**
    * Creates the firewall of a device that is alone on a network without restrictions, in a fleet on
@@ -106,16 +111,29 @@ public final class Firewall {
   /** Drops all packets in both directions, or stops doing so. */
   public void setSilent(boolean isSilent) {
     this.isSilent = isSilent;
+    streams.forEach(StreamHandler::resumeTransfer);
   }
 
   /** Drops all inbound packets, or stops doing so. */
   public void setSuspended(boolean isSuspended) {
     this.isSuspended = isSuspended;
+    streams.forEach(StreamHandler::resumeTransfer);
   }
 
   /** Drops the packets to and from each device whose real address {@code isBlocked} matches. */
   public void setPartition(Predicate<InetSocketAddress> isBlocked) {
     isPartitioned = isBlocked;
+    streams.forEach(StreamHandler::resumeTransfer);
+  }
+
+  /**
+   * Drops the packets to each real address that {@code isVanished} matches, once they have crossed
+   * the NAT and the uplink. A whole fleet redials a silent contact, and those packets must not load
+   * the machine that it shares with other devices.
+   */
+  public void setVanished(Predicate<InetSocketAddress> isVanished) {
+    this.isVanished = isVanished;
+    streams.forEach(StreamHandler::resumeTransfer);
   }
 
   /** Forgets all mappings and TCP connections, and moves to other external ports. */
@@ -160,6 +178,10 @@ public final class Firewall {
 
   boolean isReachable(InetSocketAddress realAddress) {
     return !isSilent && !isPartitioned.test(realAddress);
+  }
+
+  boolean isVanished(InetSocketAddress realAddress) {
+    return isVanished.test(realAddress);
   }
 
   /** Returns whether unsolicited packets to the real address pass. */

@@ -11,6 +11,7 @@ import io.netty.util.concurrent.Future;
 import java.net.InetSocketAddress;
 import java.net.NoRouteToHostException;
 import java.net.SocketAddress;
+import java.nio.channels.ClosedChannelException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.TimeUnit;
@@ -34,12 +35,13 @@ final class StreamHandler extends ChannelDuplexHandler {
   private static final int MAX_SEGMENT_BYTES = 1_448;
   private static final int MAX_WAITING_BYTES = 64 * 1024;
   private static final long RETRY_MICROS = 5_000;
-  private static final long BLOCKED_RETRY_MICROS = 200_000;
 
   /** A lost segment takes one more round trip, which crosses two access links twice. */
   private static final int RETRANSMISSION_DELAY_COUNT = 4;
 
   private record Segment(ByteBuf bytes, long dueMicros) {}
+
+  private record Dial(InetSocketAddress realAddress, SocketAddress local, ChannelPromise promise) {}
 
   private final Firewall firewall;
   private final int rebindCount;
@@ -48,6 +50,9 @@ final class StreamHandler extends ChannelDuplexHandler {
   private Direction inbound;
   private int addressKind = UNKNOWN_ADDRESS;
   private boolean isAdmitted;
+
+  /** A dial whose SYN cannot arrive yet. */
+  private @Nullable Dial pendingDial;
 
   StreamHandler(Firewall firewall) {
     this.firewall = firewall;
@@ -66,10 +71,16 @@ final class StreamHandler extends ChannelDuplexHandler {
             firewall.receivedBytes,
             bytes -> context.fireChannelRead(bytes).fireChannelReadComplete(),
             context.channel().config()::setAutoRead);
+    firewall.streams.add(this);
   }
 
   @Override
   public void handlerRemoved(ChannelHandlerContext context) {
+    firewall.streams.remove(this);
+    if (pendingDial != null) {
+      pendingDial.promise().tryFailure(new ClosedChannelException());
+      pendingDial = null;
+    }
     outbound.clear();
     inbound.clear();
   }
@@ -90,7 +101,18 @@ final class StreamHandler extends ChannelDuplexHandler {
     addressKind = firewall.isOnLan(address) ? LAN_ADDRESS : externalKind;
     isAdmitted = true;
     outbound.addBytes(context.alloc().buffer(1).writeByte(addressKind));
-    context.connect(realAddress, local, promise);
+    pendingDial = new Dial(realAddress, local, promise);
+    continueDial();
+  }
+
+  private void continueDial() {
+    Dial dial = pendingDial;
+    if (dial != null
+        && firewall.isReachable(dial.realAddress())
+        && !firewall.isVanished(dial.realAddress())) {
+      pendingDial = null;
+      context.connect(dial.realAddress(), dial.local(), dial.promise());
+    }
   }
 
   @Override
@@ -118,6 +140,18 @@ final class StreamHandler extends ChannelDuplexHandler {
           };
     }
     inbound.addBytes(bytes);
+  }
+
+  /** Continues the dial or the waiting bytes if the path has opened. Any thread may call this. */
+  void resumeTransfer() {
+    context
+        .executor()
+        .execute(
+            () -> {
+              continueDial();
+              outbound.moveBytes();
+              inbound.moveBytes();
+            });
   }
 
   private void setWritable(boolean isWritable) {
@@ -176,8 +210,8 @@ final class StreamHandler extends ChannelDuplexHandler {
       onSpaceChanged.accept(waitingBytes < MAX_WAITING_BYTES);
       long delayMicros =
           segments.isEmpty() ? Long.MAX_VALUE : segments.getFirst().dueMicros() - nowMicros;
-      if (!waiting.isEmpty()) {
-        delayMicros = Math.min(delayMicros, isOpen ? RETRY_MICROS : BLOCKED_RETRY_MICROS);
+      if (isOpen && !waiting.isEmpty()) {
+        delayMicros = Math.min(delayMicros, RETRY_MICROS);
       }
       cancelTimer();
       if (delayMicros != Long.MAX_VALUE) {

@@ -30,6 +30,7 @@ final class DeviceRunner {
   private final Set<Integer> channels;
   private AccessLink link;
   private @Nullable AddressSet blocked;
+  private AddressSet vanished = AddressSet.copyOf(List.of());
   private int priorityChannel = -1;
   private boolean isActivated;
   private boolean isRunning;
@@ -80,6 +81,11 @@ final class DeviceRunner {
   void setPartition(@Nullable AddressSet blocked) {
     this.blocked = blocked;
     sendCommand(new Command.SetPartition(blocked));
+  }
+
+  void setVanished(AddressSet vanished) {
+    this.vanished = vanished;
+    sendCommand(new Command.SetVanished(vanished));
   }
 
   void executeEvent(Event.DeviceEvent event) throws IOException, InterruptedException {
@@ -198,6 +204,7 @@ final class DeviceRunner {
             isSilent,
             /* sharesThreads= */ !isEverFrozen,
             blocked,
+            vanished,
             channels.stream().map(this::createFollowCommand).toList(),
             priorityChannel,
             readsDeviceStream() ? client.getDeviceStreamCursor() : null,

@@ -12,10 +12,12 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -42,6 +44,7 @@ final class ShardRunner {
   private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
   private final ChildLauncher launcher;
   private final Map<Integer, QueuedDevice> devices = new LinkedHashMap<>();
+  private final Set<Integer> vanishedDevices = new HashSet<>();
   private final AtomicLong maxLatenessMicros = new AtomicLong();
 
   ShardRunner(ShardPlan plan, RunClock clock, ShardRecording recording, Path logDirectory) {
@@ -144,7 +147,26 @@ final class ShardRunner {
 
   private boolean isLocal(Event event) {
     return !(event instanceof Event.DeviceEvent deviceEvent)
+        || isPublicTransition(deviceEvent)
         || !findLocalDevices(deviceEvent).isEmpty();
+  }
+
+  private boolean isPublicTransition(Event.DeviceEvent event) {
+    return (event instanceof Event.Offline || event instanceof Event.Online)
+        && plan.workload().getDevices().get(event.device()).isPublic();
+  }
+
+  /** Tells every local device if {@code event} starts or ends the silence of a public device. */
+  private void updateVanishedDevices(Event.DeviceEvent event) {
+    boolean isSilent =
+        event instanceof Event.Offline offline && offline.mode() == Event.OfflineMode.SILENT;
+    if (isSilent ? vanishedDevices.add(event.device()) : vanishedDevices.remove(event.device())) {
+      AddressSet addresses =
+          AddressSet.copyOf(plan.layout().getAddresses(List.copyOf(vanishedDevices)));
+      devices
+          .keySet()
+          .forEach(device -> submitTask(device, runner -> runner.setVanished(addresses)));
+    }
   }
 
   private List<Integer> findLocalDevices(Event.DeviceEvent event) {
@@ -174,6 +196,9 @@ final class ShardRunner {
 
   private void issueEvent(Event event) {
     if (event instanceof Event.DeviceEvent deviceEvent) {
+      if (isPublicTransition(deviceEvent)) {
+        updateVanishedDevices(deviceEvent);
+      }
       findLocalDevices(deviceEvent)
           .forEach(device -> submitTask(device, runner -> runner.executeEvent(deviceEvent)));
     } else if (event instanceof Event.Partition partition) {

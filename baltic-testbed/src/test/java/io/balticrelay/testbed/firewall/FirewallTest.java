@@ -172,22 +172,60 @@ class FirewallTest {
   @Test
   void carriesTcpOverTheAccessLinkWhereUdpIsBlocked() throws InterruptedException {
     FirewalledEndpoint contact = createEndpoint(NatBehavior.PUBLIC);
-    FirewalledEndpoint phone =
-        new FirewalledEndpoint(
-            group.next(),
-            1,
-            new Firewall(NatBehavior.CONE, new LocalNetwork(10, true, null), Placement.LOOPBACK));
-    endpoints.add(phone);
-    phone.firewall.setLink(new AccessLink(50, 10, 25, 1));
-    Connection connection =
-        phone.callOnEventLoop(
-            () ->
-                phone.transport.dialContact(
-                    List.of(new Candidate(Candidate.Kind.TCP, contact.address))));
+    FirewalledEndpoint phone = createEndpointWithoutUdp();
+    Connection connection = dialOverTcp(phone, contact);
 
     transferFrame(phone, connection, contact);
 
     assertThat(phone.callOnEventLoop(connection::getRoundTripMillis)).isGreaterThanOrEqualTo(53);
     assertThat(contact.firewall.getReceivedBytes()).isGreaterThan(52_000);
+  }
+
+  @Test
+  void opensTcpConnectionToVanishedContactOnlyAfterItsReturn() throws InterruptedException {
+    FirewalledEndpoint contact = createEndpoint(NatBehavior.PUBLIC);
+    FirewalledEndpoint phone = createEndpointWithoutUdp();
+    phone.firewall.setVanished(contact.address::equals);
+    Connection connection = dialOverTcp(phone, contact);
+    assertNoConnection(phone);
+    assertThat(contact.firewall.streams).isEmpty();
+
+    contact.firewall.setPartition(address -> true);
+    phone.firewall.setVanished(address -> false);
+    assertNoConnection(phone);
+
+    contact.firewall.setPartition(address -> false);
+    assertThat(phone.connected.take()).isSameAs(connection);
+  }
+
+  @Test
+  void chargesDatagramsToVanishedContactToTheUplinkOnly() throws InterruptedException {
+    FirewalledEndpoint phone = createEndpoint(NatBehavior.CONE);
+    FirewalledEndpoint contact = createEndpoint(NatBehavior.PUBLIC);
+    phone.firewall.setVanished(contact.address::equals);
+
+    phone.callOnEventLoop(() -> phone.transport.dialContact(contact.address));
+
+    assertNoConnection(phone);
+    assertThat(phone.firewall.getSentBytes()).isPositive();
+    assertThat(contact.firewall.getReceivedBytes()).isZero();
+  }
+
+  private FirewalledEndpoint createEndpointWithoutUdp() {
+    FirewalledEndpoint phone =
+        new FirewalledEndpoint(
+            group.next(),
+            endpoints.size(),
+            new Firewall(NatBehavior.CONE, new LocalNetwork(10, true, null), Placement.LOOPBACK));
+    endpoints.add(phone);
+    phone.firewall.setLink(new AccessLink(50, 10, 25, 1));
+    return phone;
+  }
+
+  private static Connection dialOverTcp(FirewalledEndpoint phone, FirewalledEndpoint contact) {
+    return phone.callOnEventLoop(
+        () ->
+            phone.transport.dialContact(
+                List.of(new Candidate(Candidate.Kind.TCP, contact.address))));
   }
 }

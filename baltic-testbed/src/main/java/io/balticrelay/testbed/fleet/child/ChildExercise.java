@@ -36,6 +36,7 @@ public final class ChildExercise {
             false,
             false,
             null,
+            AddressSet.copyOf(List.of()),
             List.of(new Command.Follow(0, channel, 0)),
             0,
             Cursor.START,

@@ -20,6 +20,7 @@ public sealed interface Command {
    * @param isSilent whether the device's network has vanished
    * @param sharesThreads whether the node runs on the process's shared threads
    * @param blocked the addresses beyond a partition, or null without one
+   * @param vanished the addresses of the silent public devices
    * @param priorityChannel the channel on the screen, or -1
    * @param deviceStreamCursor null if the application does not read the device stream
    * @param unsavedPosts the earlier posts whose {@code saved} the client has not seen
@@ -38,6 +39,7 @@ public sealed interface Command {
       boolean isSilent,
       boolean sharesThreads,
       @Nullable AddressSet blocked,
+      AddressSet vanished,
       List<Follow> channels,
       int priorityChannel,
       @Nullable Cursor deviceStreamCursor,
@@ -61,6 +63,9 @@ public sealed interface Command {
 
   /** Starts a partition, or with null ends it. */
   record SetPartition(@Nullable AddressSet blocked) implements Command {}
+
+  /** Replaces the addresses of the silent public devices. */
+  record SetVanished(AddressSet vanished) implements Command {}
 
   /** The commands without arguments. The last three replace signals in a shared process. */
   enum Action implements Command {

@@ -26,6 +26,7 @@ public final class CommandCodec {
   private static final int SET_LINK = 4;
   private static final int SET_PARTITION = 5;
   private static final int ACTION = 6;
+  private static final int SET_VANISHED = 8;
   private static final int SET_PRIORITY = 7;
 
   private CommandCodec() {}
@@ -56,6 +57,9 @@ public final class CommandCodec {
     } else if (command instanceof Command.SetPartition partition) {
       output.writeByte(SET_PARTITION);
       writeBlocked(partition.blocked(), output);
+    } else if (command instanceof Command.SetVanished change) {
+      output.writeByte(SET_VANISHED);
+      change.vanished().writeTo(output);
     } else {
       output.writeByte(ACTION);
       output.writeUTF(((Command.Action) command).name());
@@ -72,6 +76,7 @@ public final class CommandCodec {
       case SET_PRIORITY -> new Command.SetPriority(input.readInt());
       case SET_LINK -> new Command.SetLink(readLink(input));
       case SET_PARTITION -> new Command.SetPartition(readBlocked(input));
+      case SET_VANISHED -> new Command.SetVanished(AddressSet.readFrom(input));
       case ACTION -> Command.Action.valueOf(input.readUTF());
       default -> throw new IOException("unknown command type " + type);
     };
@@ -94,6 +99,7 @@ public final class CommandCodec {
     output.writeBoolean(start.isSilent());
     output.writeBoolean(start.sharesThreads());
     writeBlocked(start.blocked(), output);
+    start.vanished().writeTo(output);
     writeCommands(start.channels(), output);
     output.writeInt(start.priorityChannel());
     Cursor cursor = start.deviceStreamCursor();
@@ -121,6 +127,7 @@ public final class CommandCodec {
         input.readBoolean(),
         input.readBoolean(),
         readBlocked(input),
+        AddressSet.readFrom(input),
         readCommands(Command.Follow.class, input),
         input.readInt(),
         input.readBoolean() ? new Cursor(input.readLong(), input.readInt()) : null,
