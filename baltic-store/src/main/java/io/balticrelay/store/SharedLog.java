@@ -9,6 +9,7 @@ import io.balticrelay.store.file.Disk;
 import io.balticrelay.store.file.StoreLock;
 import io.balticrelay.store.index.Checkpoint;
 import io.balticrelay.store.index.RunList;
+import io.balticrelay.store.log.CheckProgress;
 import io.balticrelay.store.log.DiskChannelLog;
 import io.balticrelay.store.segment.SegmentDirectory;
 import java.io.Closeable;
@@ -68,6 +69,8 @@ public final class SharedLog implements Closeable {
       if (snapshot != null && snapshot.startsWith(SNAPSHOT_PREFIX)) {
         linkCheckpoint(logDirectory.resolve(snapshot), path);
       }
+      // Like a device that has run during the last day, the store has no daily pass due.
+      CheckProgress.writeCompletePass(path);
       disk.syncDirectory(path);
       disk.syncDirectory(lock.getDirectory());
     }

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.store.log.CheckProgress;
 import io.balticrelay.store.log.CheckSchedule;
+import io.balticrelay.store.log.LogVerifier;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -68,6 +69,32 @@ class CheckScheduleTest {
     assertThat(runSession(PASS_SECONDS)).isGreaterThan(LOG_BYTES);
 
     assertThat(runSession(PASS_SECONDS)).isLessThan(100);
+  }
+
+  @Test
+  void catchUpPostponesThePassForALimitedTime() throws IOException {
+    runSession(0);
+
+    assertThat(runCatchUp(LogVerifier.MAX_POSTPONED_TICK_COUNT)).isLessThan(100);
+    assertThat(runCatchUp(PASS_SECONDS)).isGreaterThan(LOG_BYTES);
+  }
+
+  @Test
+  void passFollowsTheCatchUp() throws IOException {
+    runSession(0);
+    runCatchUp(5);
+
+    store.advanceTime(1 + PASS_SECONDS);
+
+    assertThat(store.disk.readBytes).isGreaterThan(LOG_BYTES);
+  }
+
+  private long runCatchUp(int secondCount) {
+    for (int index = 0; index < secondCount; index++) {
+      store.store.postponeDailyPass();
+      store.advanceTime(1);
+    }
+    return store.disk.readBytes;
   }
 
   @Test

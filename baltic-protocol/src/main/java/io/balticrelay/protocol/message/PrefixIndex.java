@@ -1,6 +1,8 @@
 package io.balticrelay.protocol.message;
 
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.ToLongFunction;
 
@@ -14,7 +16,7 @@ public class PrefixIndex<T> {
 
   private final ToLongFunction<T> keyFunction;
   private final ToLongFunction<T> fingerprintFunction;
-  private final List<List<T>> buckets = new ArrayList<>();
+  private final List<Bucket<T>> buckets = new ArrayList<>();
   private int bucketBitCount;
 
   // Binary trees over the buckets: node n has the children 2n and 2n + 1, and the root is node 1.
@@ -24,7 +26,7 @@ public class PrefixIndex<T> {
   public PrefixIndex(ToLongFunction<T> keyFunction, ToLongFunction<T> fingerprintFunction) {
     this.keyFunction = keyFunction;
     this.fingerprintFunction = fingerprintFunction;
-    buckets.add(new ArrayList<>());
+    buckets.add(new Bucket<>());
   }
 
   /** Adds an item that the set lacks. */
@@ -33,30 +35,22 @@ public class PrefixIndex<T> {
       doubleBuckets();
     }
     long key = keyFunction.applyAsLong(item);
-    List<T> bucket = buckets.get(getBucketIndex(key));
-    int index = bucket.size();
-    while (index > 0
-        && Long.compareUnsigned(keyFunction.applyAsLong(bucket.get(index - 1)), key) > 0) {
-      index--;
-    }
-    bucket.add(index, item);
-    updateTotals(item, 1);
+    buckets.get(getBucketIndex(key)).addItem(key, item);
+    updateTotals(key, item, 1);
   }
 
   public void removeItem(T item) {
-    if (buckets.get(getBucketIndex(keyFunction.applyAsLong(item))).remove(item)) {
-      updateTotals(item, -1);
+    long key = keyFunction.applyAsLong(item);
+    if (buckets.get(getBucketIndex(key)).removeItem(key, item)) {
+      updateTotals(key, item, -1);
     }
   }
 
+  /** Returns a list that later changes do not affect, and that may be immutable. */
   public List<T> getItems(long fromKey, long toKey) {
-    List<T> items = new ArrayList<>();
+    List<T> items = Collections.emptyList();
     for (int index = getBucketIndex(fromKey); index <= getBucketIndex(toKey); index++) {
-      for (T item : buckets.get(index)) {
-        if (Long.compareUnsigned(keyFunction.applyAsLong(item) - fromKey, toKey - fromKey) <= 0) {
-          items.add(item);
-        }
-      }
+      items = buckets.get(index).collectItems(fromKey, toKey, items);
     }
     return items;
   }
@@ -84,11 +78,9 @@ public class PrefixIndex<T> {
     return bucketBitCount == 0 ? 0 : (int) (key >>> (Long.SIZE - bucketBitCount));
   }
 
-  private void updateTotals(T item, int sign) {
+  private void updateTotals(long key, T item, int sign) {
     long fingerprint = fingerprintFunction.applyAsLong(item);
-    for (int node = buckets.size() + getBucketIndex(keyFunction.applyAsLong(item));
-        node > 0;
-        node /= 2) {
+    for (int node = buckets.size() + getBucketIndex(key); node > 0; node /= 2) {
       counts[node] += sign;
       hashes[node] += sign * fingerprint;
     }
@@ -99,10 +91,62 @@ public class PrefixIndex<T> {
     bucketBitCount++;
     buckets.clear();
     while (buckets.size() < 1 << bucketBitCount) {
-      buckets.add(new ArrayList<>());
+      buckets.add(new Bucket<>());
     }
     counts = new int[2 * buckets.size()];
     hashes = new long[2 * buckets.size()];
     items.forEach(this::addItem);
+  }
+
+  /** Items in the order of their keys, which are copied so that a search touches no item. */
+  private static final class Bucket<T> {
+    private final ArrayList<T> items = new ArrayList<>();
+    private long[] keys = new long[0];
+
+    /** Returns the index of the first item whose key is at least {@code key}. */
+    private int findIndex(long key) {
+      int index = 0;
+      for (int count = items.size(); index < count; index++) {
+        if (keys[index] + Long.MIN_VALUE >= key + Long.MIN_VALUE) {
+          break;
+        }
+      }
+      return index;
+    }
+
+    void addItem(long key, T item) {
+      int count = items.size();
+      int index = findIndex(key);
+      while (index < count && keys[index] == key) {
+        index++;
+      }
+      keys = count < keys.length ? keys : Arrays.copyOf(keys, 2 * count + 2);
+      System.arraycopy(keys, index, keys, index + 1, count - index);
+      keys[index] = key;
+      items.add(index, item);
+    }
+
+    boolean removeItem(long key, T item) {
+      for (int index = findIndex(key); index < items.size() && keys[index] == key; index++) {
+        if (items.get(index).equals(item)) {
+          items.remove(index);
+          System.arraycopy(keys, index + 1, keys, index, items.size() - index);
+          return true;
+        }
+      }
+      return false;
+    }
+
+    /** Returns {@code found}, or a new list if that is empty, with the items of the range added. */
+    List<T> collectItems(long fromKey, long toKey, List<T> found) {
+      List<T> result = found;
+      for (int index = findIndex(fromKey);
+          index < items.size() && keys[index] + Long.MIN_VALUE <= toKey + Long.MIN_VALUE;
+          index++) {
+        result = result.isEmpty() ? new ArrayList<>(1) : result;
+        result.add(items.get(index));
+      }
+      return result;
+    }
   }
 }

@@ -300,21 +300,33 @@ final class DependencyReporter {
                 : signed;
         List<Dependency> saved = new ArrayList<>();
         boolean hasSideBranch = HeaderExtension.hasSideBranch(header);
-        if (header != null
-            && (hasSideBranch
-                || header.dependencies().stream()
-                    .anyMatch(named -> findTarget(named, reportedDependencyAliases) != null))) {
+        if (header != null && (hasSideBranch || hasTarget(header.dependencies()))) {
           saved.addAll(HeaderExtension.getSavedDependencies(header));
         }
         if (needsInherited || hasSideBranch) {
           saved.addAll(HeaderExtension.getSavedInheritedDependencies(header));
         }
-        addDependencies(saved, hasSideBranch, reportedDependencyAliases);
-        addLengths(HeaderExtension.getSavedLengths(header));
-        if (header != null) {
-          header.dependencies().forEach(named -> checkedAliases.add(named.channel()));
+        if (!saved.isEmpty()) {
+          addDependencies(saved, hasSideBranch, reportedDependencyAliases);
         }
-        saved.forEach(named -> checkedAliases.add(named.channel()));
+        addLengths(HeaderExtension.getSavedLengths(header));
+        markChecked(header == null ? List.of() : header.dependencies());
+        markChecked(saved);
+      }
+    }
+
+    private boolean hasTarget(List<Dependency> dependencies) {
+      for (int index = 0; index < dependencies.size(); index++) {
+        if (findTarget(dependencies.get(index), reportedDependencyAliases) != null) {
+          return true;
+        }
+      }
+      return false;
+    }
+
+    private void markChecked(List<Dependency> dependencies) {
+      for (int index = 0; index < dependencies.size(); index++) {
+        checkedAliases.add(dependencies.get(index).channel());
       }
     }
 
@@ -326,11 +338,13 @@ final class DependencyReporter {
     boolean hasUnmarkedDependency(@Nullable MessageHeader header) {
       List<Dependency> unmarked = new ArrayList<>(HeaderExtension.getInheritedDependencies(header));
       unmarked.removeAll(HeaderExtension.getSavedInheritedDependencies(header));
-      return unmarked.stream()
-          .anyMatch(named -> findTarget(named, reportedDependencyAliases) != null);
+      return hasTarget(unmarked);
     }
 
     void addLengths(Map<ChannelId, Long> lengths) {
+      if (lengths.isEmpty()) {
+        return;
+      }
       lengths.forEach(
           (alias, length) ->
               addDependencies(

@@ -57,6 +57,7 @@ final class BacklogEvidence {
   /** The position that the last search found missing, which the next one tests first. */
   private @Nullable FeedPosition lastMissing;
 
+  private final ScanPacer scanPacer = new ScanPacer();
   private final Timer writeTimer;
   private boolean isDirty;
 
@@ -269,6 +270,9 @@ final class BacklogEvidence {
     witnesses.recordOffers();
     dependencies.runMaintenance();
     writeState();
+    if (!scanPacer.tryScan(positionsByAuthor.size())) {
+      return;
+    }
     for (MemberId author : new ArrayList<>(positionsByAuthor.keySet())) {
       if (isAwaited(positionsByAuthor.getOrDefault(author, List.of()))) {
         continue;

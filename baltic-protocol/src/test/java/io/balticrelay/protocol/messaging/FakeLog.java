@@ -44,6 +44,7 @@ final class FakeLog implements ChannelLog {
 
   int rangeReadCount;
   int tagSearchCount;
+  int lookupCount;
 
   /** Runs at the start of {@link #findFloor}, which a real log executes on another thread. */
   Runnable floorSearchHook = () -> {};
@@ -198,6 +199,7 @@ final class FakeLog implements ChannelLog {
 
   @Override
   public boolean contains(FeedPosition position) {
+    lookupCount++;
     return messages.containsKey(position);
   }
 

@@ -27,6 +27,7 @@ final class FakeStore implements MessageStore, Outbox {
   boolean isDiskFull;
   boolean isSyncFailing;
   int syncCount;
+  int passPostponementCount;
   boolean isOpeningFailing;
   boolean isOpeningCheckPending;
   boolean isSyncHung;
@@ -46,6 +47,11 @@ final class FakeStore implements MessageStore, Outbox {
   FakeStore(MemberId self, Scheduler scheduler) {
     this.self = self;
     this.scheduler = scheduler;
+  }
+
+  @Override
+  public void postponeDailyPass() {
+    passPostponementCount++;
   }
 
   @Override

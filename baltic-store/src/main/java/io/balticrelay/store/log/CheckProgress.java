@@ -39,11 +39,19 @@ public record CheckProgress(long position, long ageSeconds) {
   static void writeFile(StoreContext context, Path logDirectory, long position) {
     try {
       context.lock().requireIntactStore();
-      Files.write(
-          logDirectory.resolve(FILE_NAME),
-          Blocks.encodeBlock(writer -> writer.writeLong(position)));
+      writePosition(logDirectory, position);
     } catch (IOException expected) {
       // The next opening repeats the pass.
     }
+  }
+
+  /** Records that a pass has just ended, in a log that is not open. */
+  public static void writeCompletePass(Path logDirectory) throws IOException {
+    writePosition(logDirectory, COMPLETE);
+  }
+
+  private static void writePosition(Path logDirectory, long position) throws IOException {
+    Files.write(
+        logDirectory.resolve(FILE_NAME), Blocks.encodeBlock(writer -> writer.writeLong(position)));
   }
 }

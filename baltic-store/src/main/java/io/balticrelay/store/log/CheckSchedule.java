@@ -83,14 +83,14 @@ public final class CheckSchedule {
   }
 
   /** Returns the start of a segment that the caller must check, or {@link #NO_SEGMENT}. */
-  long takeDueSegment() {
+  long takeDueSegment(boolean isPassPostponed) {
     for (Map.Entry<Long, Retry> retry : retries.entrySet()) {
       if (retry.getValue().dueTick <= tickCount) {
         retry.getValue().dueTick = Long.MAX_VALUE;
         return retry.getKey();
       }
     }
-    if (passPosition >= passEndPosition) {
+    if (passPosition >= passEndPosition || (isPassPostponed && !isWholeCheckRequired)) {
       return NO_SEGMENT;
     }
     long startPosition = directory.findStartPosition(passPosition);

@@ -18,6 +18,12 @@ public final class LogVerifier {
   /** Urgent checks overlap others, so that a slow read delays only its own log. */
   private static final int MAX_RUNNING_CHECK_COUNT = 4;
 
+  /** A device that never catches up still needs its daily pass. */
+  public static final int MAX_POSTPONED_TICK_COUNT = 120;
+
+  /** The caller's tick is not this one, and either may be late. */
+  private static final int POSTPONEMENT_TICK_COUNT = 2;
+
   private final StoreContext context;
   private final Collection<DiskChannelLog> logs;
 
@@ -29,6 +35,8 @@ public final class LogVerifier {
 
   private final Set<DiskChannelLog> runningLogs = new HashSet<>();
   private long remainingBytes;
+  private long postponementStartTick;
+  private long postponementEndTick = -1;
 
   /** Takes a view of the open {@code logs}. */
   public LogVerifier(StoreContext context, Collection<DiskChannelLog> logs) {
@@ -43,6 +51,18 @@ public final class LogVerifier {
       waitingLogs.addAll(logs);
     }
     startNextCheck();
+  }
+
+  /** Implements {@code MessageStore.postponeDailyPass}. */
+  public void postponeDailyPass() {
+    long tick = context.clock().getTickCount();
+    postponementStartTick = tick > postponementEndTick ? tick : postponementStartTick;
+    postponementEndTick = tick + POSTPONEMENT_TICK_COUNT;
+  }
+
+  private boolean isPassPostponed() {
+    return context.clock().getTickCount()
+        <= Math.min(postponementEndTick, postponementStartTick + MAX_POSTPONED_TICK_COUNT);
   }
 
   /** Checks the next segment of {@code log} first, and outside the limit on reads. */
@@ -65,7 +85,7 @@ public final class LogVerifier {
   }
 
   private void startCheck(DiskChannelLog log) {
-    long checkedBytes = log.getOpenLog().startDueCheck(() -> finishCheck(log));
+    long checkedBytes = log.getOpenLog().startDueCheck(isPassPostponed(), () -> finishCheck(log));
     remainingBytes -= checkedBytes;
     if (checkedBytes > 0) {
       runningLogs.add(log);

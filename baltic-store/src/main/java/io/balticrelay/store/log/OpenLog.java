@@ -422,13 +422,14 @@ public final class OpenLog implements Closeable {
    *
    * @return the size of the segment, or else 1, or 0 if no check is due
    */
-  long startDueCheck(Runnable callback) {
+  long startDueCheck(boolean isPassPostponed, Runnable callback) {
     List<MemberId> authors = checkSchedule.listRequestedFeeds();
     if (!authors.isEmpty() && !isClosed) {
       checkFeeds(authors, callback);
       return 1;
     }
-    long startPosition = isClosed ? CheckSchedule.NO_SEGMENT : checkSchedule.takeDueSegment();
+    long startPosition =
+        isClosed ? CheckSchedule.NO_SEGMENT : checkSchedule.takeDueSegment(isPassPostponed);
     if (startPosition == CheckSchedule.NO_SEGMENT) {
       return 0;
     }
