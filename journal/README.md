@@ -113,6 +113,7 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [Links that outlived their other end](decisions/stale-packets.md)
 - [Stalls taken for congestion (open)](decisions/stalls-as-congestion.md)
 - [BBR after the draft](decisions/standard-bbr.md)
+- [Returns without enough CPU time](decisions/starved-returns.md)
 - [A store that does not age](decisions/store-index.md)
 - [The store's stalls and its CPU time](decisions/store-stalls-and-cpu.md)
 - [Streams read ahead, and ask the index for gaps](decisions/stream-reads.md)
