@@ -31,6 +31,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Repeats of a post: their order in the device stream, and retries with an idempotency key. */
 class RepeatedPostTest {
@@ -75,6 +77,52 @@ class RepeatedPostTest {
     storeBranch(author, "plans", plan);
 
     assertThat(readDeviceStream(4)).containsExactly("3", "1", "2", "5");
+  }
+
+  @Test
+  void successorOfARepeatWaitsForItsPostOnAnotherBranch() throws Exception {
+    Post chat = createPost(1, 1);
+    storeBranch(
+        author, "jobs", createPost(2, 2), createPost(3, 5, createDependency("chat", 1, chat)));
+    storeBranch(author, "jobs", createPost(3, 3), createPost(4, 4));
+    storeBranch(author, "plans", createPost(5, 6));
+    assertThat(readDeviceStream(2)).containsExactlyInAnyOrder("2", "5");
+
+    storeBranch(author, "chat", chat);
+
+    assertThat(readDeviceStream(5)).endsWith("1", "3", "4");
+  }
+
+  @Test
+  void deliversRetryThatFollowsItsOwnSuccessorsAtThePositionOfItsOriginal() throws Exception {
+    Post original = createPost(2, 2);
+    Post firstChat = createPost(3, 3, createDependency("jobs", 2, original));
+    Post successor = createPost(4, 4, createDependency("chat", 1, firstChat));
+    Post lastChat = createPost(5, 5, createDependency("jobs", 3, successor));
+    storeBranch(author, "jobs", createPost(2, 6, createDependency("chat", 2, lastChat)));
+    storeBranch(author, "jobs", createPost(1, 1), original, successor);
+    storeBranch(author, "chat", firstChat, lastChat);
+
+    assertThat(readDeviceStream(5)).containsExactly("1", "2", "3", "4", "5");
+  }
+
+  /**
+   * Post 5 precedes the retry and follows chat post 4, which therefore overtakes the lost branch.
+   */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 20})
+  void keepsEachBranchInOrderWhenANewPostPrecedesSuchARetry(long timestampMillis) throws Exception {
+    Post successor = createPost(3, 13);
+    Post chat = createPost(4, 14, createDependency("jobs", 3, successor));
+    storeBranch(
+        author,
+        "jobs",
+        createPost(5, timestampMillis, createDependency("chat", 1, chat)),
+        createPost(2, timestampMillis + 1));
+    storeBranch(author, "jobs", createPost(1, 11), createPost(2, 12), successor);
+    storeBranch(author, "chat", chat);
+
+    assertThat(readDeviceStream(5)).containsExactly("1", "4", "5", "2", "3");
   }
 
   @Test

@@ -364,7 +364,7 @@ public final class ChannelReader {
 
   /**
    * Like {@link #findOffset(MemberId, long, int)}, but returns both offsets of a repeat, which may
-   * be on different branches.
+   * be on different branches: that of its predecessor, and then that of its post.
    */
   public List<Long> findOffsets(MemberId author, long minSequence, int tag) {
     return readLog(
@@ -401,7 +401,23 @@ public final class ChannelReader {
           }
           return first.isDelivered() || previous == null
               ? List.of(offset)
-              : List.of(offset, previous.getOffset(firstSequence));
+              : List.of(previous.getOffset(firstSequence), offset);
+        });
+  }
+
+  /** Returns whether a branch has a repeat with {@code tag} at exactly {@code sequence}. */
+  public boolean isRepeat(MemberId author, long sequence, int tag) {
+    return readLog(
+        (log, end, records) -> {
+          IndexView view = records.getView();
+          for (Branch branch : log.getIndex().copyFeed(author).getBranches()) {
+            if (branch.hasSequence(sequence)
+                && view.findTag(author.value(), branch.getIndex(), sequence, sequence, tag) > 0
+                && !view.getExtent(author.value(), branch.getIndex(), sequence).isDelivered()) {
+              return true;
+            }
+          }
+          return false;
         });
   }
 
@@ -422,15 +438,15 @@ public final class ChannelReader {
   }
 
   /**
-   * Returns, by offset, the headers of the repeats that directly precede each of {@code messages}
-   * on its branch. A repeat has no offset, so its successor must wait in its stead.
+   * Returns, by offset, the repeats that directly precede each of {@code messages} on its branch. A
+   * repeat has no offset, so its successor must wait in its stead.
    *
    * @param messages a result of {@link #read}
    */
-  public Map<Long, List<MessageHeader>> findRepeatHeaders(List<StoredMessage> messages) {
+  public Map<Long, List<Repeat>> findRepeats(List<StoredMessage> messages) {
     return readLog(
         (log, end, records) -> {
-          Map<Long, List<MessageHeader>> headers = new HashMap<>();
+          Map<Long, List<Repeat>> repeats = new HashMap<>();
           Map<MemberId, Boolean> isForkedByAuthor = new HashMap<>();
           Map<MemberId, Long> lastSequences = new HashMap<>();
           for (StoredMessage message : messages) {
@@ -444,16 +460,16 @@ public final class ChannelReader {
                     || lastSequence == null
                     || lastSequence + 1 != message.sequence();
             if (mayFollowRepeat && message.offset() > records.getView().getFloor().lastOffset()) {
-              headers.put(message.offset(), readRepeatHeaders(log, records, message.offset()));
+              repeats.put(message.offset(), readRepeats(log, records, message.offset()));
             }
           }
-          return headers;
+          return repeats;
         });
   }
 
-  private static List<MessageHeader> readRepeatHeaders(
-      OpenLog log, RecordReader records, long offset) throws IOException {
-    List<MessageHeader> headers = new ArrayList<>();
+  private static List<Repeat> readRepeats(OpenLog log, RecordReader records, long offset)
+      throws IOException {
+    List<Repeat> repeats = new ArrayList<>();
     Extent extent = records.getView().getExtentAt(offset);
     while (!extent.isDelivered() || extent.getSequence(offset) == extent.getFirstSequence()) {
       long lastSequence = extent.getFirstSequence() - 1;
@@ -463,14 +479,22 @@ public final class ChannelReader {
       }
       for (long sequence = extent.getFirstSequence(); sequence <= lastSequence; sequence++) {
         RecordReader.Message repeat = records.readMessage(extent, sequence);
-        MessageHeader header = repeat == null ? null : repeat.getPost().header();
-        if (header != null) {
-          headers.add(header);
+        if (repeat != null) {
+          Post post = repeat.getPost();
+          long postOffset = new HistoryReader(log, records).findDeliveredOffset(extent, sequence);
+          repeats.add(new Repeat(sequence, post.getTag(), post.header(), postOffset));
         }
       }
     }
-    return headers;
+    return repeats;
   }
+
+  /**
+   * A message whose post the log has on another position too.
+   *
+   * @param postOffset the offset of that post, or 0 if it is pruned
+   */
+  public record Repeat(long sequence, int tag, @Nullable MessageHeader header, long postOffset) {}
 
   /**
    * Returns the highest offset of the posts at {@code sequence} on any branch, or else a result as

@@ -17,7 +17,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Objects;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -70,8 +69,11 @@ class TombstoneTest {
     ChannelReader reader = store.getReader();
 
     for (int afterOffset : List.of(0, 3)) {
-      assertThat(reader.findRepeatHeaders(reader.read(afterOffset, 9, 999)))
-          .containsEntry(4L, List.of(Objects.requireNonNull(repeat.post().header())));
+      assertThat(reader.findRepeats(reader.read(afterOffset, 9, 999)))
+          .containsEntry(
+              4L,
+              List.of(
+                  new ChannelReader.Repeat(4, repeat.post().getTag(), repeat.post().header(), 1)));
     }
   }
 

@@ -89,6 +89,14 @@ public interface ChannelStreams {
   List<Long> findDependency(MemberId author, Dependency dependency);
 
   /**
+   * Returns whether {@code dependency} names a repeat: a message without an offset, whose post is
+   * at the last offset of {@link #findDependency}.
+   */
+  default boolean isRepeat(MemberId author, Dependency dependency) {
+    return false;
+  }
+
+  /**
    * Returns a number that changes whenever a result of {@link #findDependency} may have changed.
    */
   long getVersion(ChannelId channel);

@@ -1,6 +1,7 @@
 package io.balticrelay.protocol.delivery;
 
 import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.message.Dependency;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 import java.util.ArrayDeque;
@@ -45,6 +46,9 @@ final class HeldRun {
   /** The cached lookup of that dependency. */
   @Nullable Lookup lookup;
 
+  /** The offset of {@link #lookup} that was checked last. */
+  long awaitedOffset;
+
   /** The cached result of {@link ChannelStreams#isAfterRemoval} for the first message. */
   @Nullable RemovalCheck removalCheck;
 
@@ -73,6 +77,11 @@ final class HeldRun {
     writer.writeVarint(releasedOffset);
     writer.writeBoolean(isOpen);
     writer.writeBoolean(isMixed);
+  }
+
+  /** Returns the dependency that the first message waits for. */
+  Dependency getAwaitedDependency() {
+    return buffer.getFirst().dependencies().get(dependencyIndex);
   }
 
   boolean containsOffset(ChannelId otherChannel, long offset) {

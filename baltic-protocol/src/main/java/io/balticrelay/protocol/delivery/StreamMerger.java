@@ -502,9 +502,9 @@ public final class StreamMerger {
 
   /**
    * Returns the run whose first message is the oldest deliverable one, or null. If all runs wait
-   * only for one another, which no arrival can resolve, the oldest breaks the cycle: if possible,
-   * one that follows a floor, or else one that waits only for a presumed predecessor, which may be
-   * on another branch.
+   * only for one another, which no arrival can resolve, one breaks the cycle: the oldest that
+   * follows a floor, or else the oldest that waits only for a presumed predecessor, which may be on
+   * another branch, or else the result of {@link #selectWaitingRun}.
    */
   private @Nullable HeldRun selectRun(MemberId author) {
     boolean isCycle = isScanComplete;
@@ -513,7 +513,7 @@ public final class StreamMerger {
     HeldRun oldestReady = null;
     HeldRun oldestDetached = null;
     HeldRun oldestSuccessor = null;
-    HeldRun oldestWaiting = null;
+    List<HeldRun> waitingRuns = new ArrayList<>();
     for (int index = 0; index < runs.size(); index++) {
       HeldRun run = runs.get(index);
       if (run.buffer.isEmpty()) {
@@ -534,7 +534,7 @@ public final class StreamMerger {
         // Within a channel, an older run may have the original of a repeat that this one follows.
         oldestReady = readyChannels.add(run.channel) ? selectOlder(oldestReady, run) : oldestReady;
       } else if (!hasPredecessor) {
-        oldestWaiting = selectOlder(oldestWaiting, run);
+        waitingRuns.add(run);
       }
     }
     if (oldestReady != null || !isCycle) {
@@ -543,7 +543,46 @@ public final class StreamMerger {
     if (oldestDetached != null) {
       return oldestDetached;
     }
-    return oldestSuccessor != null ? oldestSuccessor : oldestWaiting;
+    return oldestSuccessor != null ? oldestSuccessor : selectWaitingRun(author, waitingRuns);
+  }
+
+  /**
+   * Returns the run that breaks a cycle of dependencies, or null if {@code runs} is empty.
+   *
+   * <p>A correct author creates one only by a retry that depends on successors of its original, if
+   * the retry has the post's offset. That post then takes the original's position. If it follows
+   * other held messages, a message of another channel stops waiting for the original's branch.
+   */
+  private @Nullable HeldRun selectWaitingRun(MemberId author, List<HeldRun> runs) {
+    HeldRun oldest = null;
+    HeldRun oldestBeyondBranch = null;
+    for (HeldRun run : runs) {
+      oldest = selectOlder(oldest, run);
+      HeldRun awaited = findRun(author, run.getAwaitedDependency().channel(), run.awaitedOffset);
+      if (awaited == null) {
+        continue;
+      }
+      boolean isAwaitingRepeat = isAwaitingRepeat(author, run);
+      if (isAwaitingRepeat
+          && runs.contains(awaited)
+          && awaited.buffer.getFirst().offset() == run.awaitedOffset) {
+        return awaited;
+      }
+      if (!awaited.channel.equals(run.channel)
+          && (isAwaitingRepeat
+              || (isAwaitingRepeat(author, awaited)
+                  && awaited.getAwaitedDependency().channel().equals(awaited.channel)))) {
+        oldestBeyondBranch = selectOlder(oldestBeyondBranch, run);
+      }
+    }
+    return oldestBeyondBranch != null ? oldestBeyondBranch : oldest;
+  }
+
+  /** Returns whether the first message of {@code run} waits for the post of a repeat. */
+  private boolean isAwaitingRepeat(MemberId author, HeldRun run) {
+    return run.lookup != null
+        && run.lookup.offsets().indexOf(run.awaitedOffset) == run.lookup.offsets().size() - 1
+        && streams.isRepeat(author, run.getAwaitedDependency());
   }
 
   /** Returns whether dependencies that {@code entry} inherits from its predecessors are unknown. */
@@ -650,6 +689,7 @@ public final class StreamMerger {
       run.lookup = new HeldRun.Lookup(version, streams.findDependency(author, dependency));
     }
     for (long offset : run.lookup.offsets()) {
+      run.awaitedOffset = offset;
       DependencyState state = checkOffset(author, run, dependency, offset);
       if (state != DependencyState.DELIVERED) {
         return state;

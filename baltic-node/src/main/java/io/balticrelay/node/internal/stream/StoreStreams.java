@@ -197,7 +197,7 @@ public final class StoreStreams implements ChannelStreams {
       entries.add(
           StreamEntry.createGap(channel, afterOffset + 1, reader.getPrefixHash(afterOffset + 1)));
     }
-    Map<Long, List<MessageHeader>> repeatHeaders = reader.findRepeatHeaders(messages);
+    Map<Long, List<ChannelReader.Repeat>> repeatsByOffset = reader.findRepeats(messages);
     Map<MemberId, Long> lastSequences = new HashMap<>();
     for (StoredMessage message : messages) {
       // Backfill waits for no key and no dependency, or it would delay readers that skip it.
@@ -228,13 +228,18 @@ public final class StoreStreams implements ChannelStreams {
         continue;
       }
       List<Dependency> dependencies = entry.dependencies();
-      List<MessageHeader> repeats = repeatHeaders.getOrDefault(message.offset(), List.of());
+      List<ChannelReader.Repeat> repeats =
+          repeatsByOffset.getOrDefault(message.offset(), List.of());
       if (!repeats.isEmpty()) {
         Set<Dependency> all = new LinkedHashSet<>(dependencies);
-        for (MessageHeader repeat : repeats) {
-          all.addAll(
-              HeaderExtension.getDependencies(
-                  Objects.requireNonNull(decryptHeader(message.author(), repeat))));
+        for (ChannelReader.Repeat repeat : repeats) {
+          MessageHeader repeatHeader = decryptHeader(message.author(), repeat.header());
+          if (repeatHeader != null) {
+            all.addAll(HeaderExtension.getDependencies(repeatHeader));
+          }
+          if (repeat.postOffset() > 0 && repeat.postOffset() < message.offset()) {
+            all.add(new Dependency(channel, repeat.sequence(), repeat.tag()));
+          }
         }
         dependencies = new ArrayList<>(all);
       }
@@ -376,6 +381,12 @@ public final class StoreStreams implements ChannelStreams {
       return List.of(ABSENT);
     }
     return findOffsets(author, dependency);
+  }
+
+  @Override
+  public boolean isRepeat(MemberId author, Dependency dependency) {
+    return getReader(dependency.channel())
+        .isRepeat(author, dependency.sequence(), dependency.tag());
   }
 
   /**
