@@ -374,6 +374,7 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [`retire` did not copy a wholly pruned log](bugs/order/retired-pruned-log-stays-behind.md)
 - [Retried post overtaken](bugs/order/retried-post-overtaken.md)
 - [Retry cycle order](bugs/order/retry-cycle-order.md)
+- [A retry that follows its own successors](bugs/order/retry-follows-own-successors.md)
 - [Saved dependency caught up](bugs/order/saved-dependency-caught-up.md)
 - [Short connections never save](bugs/order/short-connections-never-save.md)
 - [`since_fork_false_caught_up`](bugs/order/since-fork-false-caught-up.md)
