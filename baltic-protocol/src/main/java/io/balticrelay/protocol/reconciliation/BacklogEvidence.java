@@ -12,6 +12,8 @@ import io.balticrelay.protocol.message.MessageRange;
 import io.balticrelay.protocol.message.VerifiedRange;
 import io.balticrelay.protocol.port.Counter;
 import io.balticrelay.protocol.port.StoreException;
+import io.balticrelay.protocol.retention.FeedBounds;
+import io.balticrelay.protocol.retention.FloorNegotiator;
 import io.balticrelay.protocol.wire.MalformedDataException;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
@@ -45,7 +47,8 @@ final class BacklogEvidence {
 
   private final Channel channel;
   private final MissingFeeds missingFeeds;
-  private final OfferFilter filter;
+  private final FloorNegotiator floors;
+  private final FeedBounds bounds;
   private final EvidenceWitnesses witnesses;
   private final DependencyEvidence dependencies;
 
@@ -64,10 +67,11 @@ final class BacklogEvidence {
   BacklogEvidence(
       Channel channel,
       MissingFeeds missingFeeds,
-      OfferFilter filter,
+      FloorNegotiator floors,
       DependencyEvidence dependencies) {
     this.dependencies = dependencies;
-    this.filter = filter;
+    this.floors = floors;
+    this.bounds = floors.getBounds();
     this.channel = channel;
     this.missingFeeds = missingFeeds;
     writeTimer = channel.getContext().createTimer(this::writeState);
@@ -100,17 +104,17 @@ final class BacklogEvidence {
     if (positionCount > 0 && (lastMissing == null || !isMissing(lastMissing))) {
       lastMissing = streamPositions().filter(this::isMissing).findFirst().orElse(null);
     }
-    return lastMissing != null || filter.isBackfillRequired();
+    return lastMissing != null || floors.isBackfillRequired();
   }
 
   /** Also counts what headers in other channels name. */
   boolean hasMissingMessage() {
-    return hasMissingPosition() || dependencies.hasMissingMessage(0);
+    return hasMissingPosition() || dependencies.hasMissingMessage(false);
   }
 
   /** Like {@link #hasMissingMessage}, without those that {@code since} may turn out to exclude. */
   boolean hasOwedMessage() {
-    return hasMissingPosition() || dependencies.hasMissingMessage(channel.getSinceMillis());
+    return hasMissingPosition() || dependencies.hasMissingMessage(true);
   }
 
   /** Returns the highest sequence number of {@code author} that is evidence and missing, or 0. */
@@ -141,7 +145,7 @@ final class BacklogEvidence {
   private boolean isMissing(FeedPosition position) {
     return position.equals(omitHash(position, position.sequence()))
         ? position.sequence() > channel.getFeedEnd(position.author())
-        : missingFeeds.isMissing(position) && !filter.isFetchedForPeers(position);
+        : missingFeeds.isMissing(position) && !bounds.isFetchedForPeers(position);
   }
 
   private static FeedPosition omitHash(FeedPosition position, long sequence) {
@@ -244,7 +248,7 @@ final class BacklogEvidence {
 
   /** Erases all evidence, for an operator. */
   void forgetBacklog() {
-    filter.clearRequiredBackfill();
+    floors.clearRequiredBackfill();
     dependencies.clearDependencies();
     clearPositions();
   }
@@ -282,7 +286,7 @@ final class BacklogEvidence {
       }
       for (FeedPosition position : List.copyOf(positionsByAuthor.getOrDefault(author, List.of()))) {
         if (isMissing(position) && !missingFeeds.isOffered(position)) {
-          filter.requestFloor(author, position.sequence());
+          floors.requestFloor(author, position.sequence());
         }
       }
     }

@@ -5,6 +5,8 @@ import io.balticrelay.protocol.channel.NodeContext;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.Dependency;
 import io.balticrelay.protocol.port.StateStore;
+import io.balticrelay.protocol.retention.FeedBounds;
+import io.balticrelay.protocol.retention.FloorNegotiator;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 import java.nio.ByteBuffer;
@@ -40,7 +42,8 @@ final class DependencyEvidence {
   private final Channel channel;
   private final NodeContext context;
   private final MissingFeeds missingFeeds;
-  private final OfferFilter filter;
+  private final FloorNegotiator floors;
+  private final FeedBounds bounds;
   private final BiPredicate<MemberId, Dependency> isReleased;
   private final StateStore state;
   private final NavigableMap<Chain, Candidate> candidates = new TreeMap<>();
@@ -73,12 +76,13 @@ final class DependencyEvidence {
   DependencyEvidence(
       Channel channel,
       MissingFeeds missingFeeds,
-      OfferFilter filter,
+      FloorNegotiator floors,
       BiPredicate<MemberId, Dependency> isReleased) {
     this.channel = channel;
     this.context = channel.getContext();
     this.missingFeeds = missingFeeds;
-    this.filter = filter;
+    this.floors = floors;
+    this.bounds = floors.getBounds();
     this.isReleased = isReleased;
     state = context.getStore().getChannelState(channel.getId());
     readDependencies(
@@ -176,18 +180,19 @@ final class DependencyEvidence {
         .withTimestamp(Math.max(left.timestampMillis(), right.timestampMillis()));
   }
 
-  /** Counts only the messages with a timestamp of at least {@code minTimestampMillis}. */
-  boolean hasMissingMessage(long minTimestampMillis) {
+  /** With {@code isOwedOnly}, omits the messages that {@code since} may turn out to exclude. */
+  boolean hasMissingMessage(boolean isOwedOnly) {
     return !dependencies.isEmpty()
         && channel.getRole() == Channel.Role.FOLLOWER
         && dependencies.entrySet().stream()
-            .filter(entry -> entry.getValue().timestampMillis() >= minTimestampMillis)
+            .filter(
+                entry -> !(isOwedOnly && bounds.isBeforeStart(entry.getValue().timestampMillis())))
             .anyMatch(entry -> isMissing(entry.getKey().author, entry.getValue()));
   }
 
   /** Only a floor excludes a message whose timestamp is absent or, in a saved length, a bound. */
   private boolean isMissing(MemberId author, Dependency dependency) {
-    return (dependency.timestampMillis() >= channel.getSinceMillis()
+    return (!bounds.isBeforeStart(dependency.timestampMillis())
             || dependency.timestampMillis() == 0
             || dependency.isLength())
         && channel.lacksMessage(author, dependency)
@@ -224,7 +229,7 @@ final class DependencyEvidence {
     dependencies.forEach(
         (chain, dependency) -> {
           if (!isOffered(chain.author, dependency)) {
-            filter.requestFloor(chain.author, dependency.sequence());
+            floors.requestFloor(chain.author, dependency.sequence());
           }
         });
     writeState();

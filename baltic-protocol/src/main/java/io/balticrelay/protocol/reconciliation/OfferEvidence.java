@@ -9,6 +9,7 @@ import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.FeedPosition;
 import io.balticrelay.protocol.port.Counter;
 import io.balticrelay.protocol.port.StateStore;
+import io.balticrelay.protocol.retention.FloorNegotiator;
 import io.balticrelay.protocol.wire.MalformedDataException;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
@@ -47,7 +48,7 @@ final class OfferEvidence {
   private final Channel channel;
   private final NodeContext context;
   private final MissingFeeds missingFeeds;
-  private final OfferFilter filter;
+  private final FloorNegotiator floors;
   private final BacklogEvidence evidence;
   private final StateStore state;
   private final Map<MemberId, List<FeedPosition>> retainedHeadsBySource = new LinkedHashMap<>(0);
@@ -56,11 +57,14 @@ final class OfferEvidence {
   private boolean isDirty;
 
   OfferEvidence(
-      Channel channel, MissingFeeds missingFeeds, OfferFilter filter, BacklogEvidence evidence) {
+      Channel channel,
+      MissingFeeds missingFeeds,
+      FloorNegotiator floors,
+      BacklogEvidence evidence) {
     this.channel = channel;
     this.context = channel.getContext();
     this.missingFeeds = missingFeeds;
-    this.filter = filter;
+    this.floors = floors;
     this.evidence = evidence;
     state = context.getStore().getChannelState(channel.getId());
     byte[] value = state.readValue(STATE_KEY);
@@ -199,7 +203,7 @@ final class OfferEvidence {
     for (List<FeedPosition> heads : List.copyOf(retainedHeadsBySource.values())) {
       for (FeedPosition head : heads) {
         if (missingFeeds.isMissing(head) && !missingFeeds.isOffered(head)) {
-          filter.requestFloor(head.author(), head.sequence());
+          floors.requestFloor(head.author(), head.sequence());
         }
       }
     }

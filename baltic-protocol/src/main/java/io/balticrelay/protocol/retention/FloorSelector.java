@@ -9,7 +9,6 @@ import io.balticrelay.protocol.message.FeedFloor;
 import io.balticrelay.protocol.message.FeedPosition;
 import io.balticrelay.protocol.message.Hash;
 import io.balticrelay.protocol.port.ChannelLog;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -26,14 +25,6 @@ import org.jspecify.annotations.Nullable;
  * current policy would not have caused.
  */
 final class FloorSelector {
-  /**
-   * Each may need a hidden branch and its copy. That leaves a quarter to forks and pruned floors.
-   */
-  private static final int MAX_SINCE_BRANCH_COUNT = ChannelLog.MAX_BRANCH_COUNT / 4;
-
-  /** Each skipped backlog takes a branch. Above this, it is fetched and then evicted. */
-  private static final int MAX_BUDGET_BRANCH_COUNT = ChannelLog.MAX_BRANCH_COUNT * 3 / 4;
-
   /** The time in which a holder can link again, before peers that have pruned outvote it. */
   private static final int HOLDER_TIMEOUT_MILLIS = 15_000;
 
@@ -42,30 +33,21 @@ final class FloorSelector {
   private final ChannelLog log;
   private final FloorNegotiator.Host host;
   private final RetentionProof proof;
-  private final ProvisionalFloors provisionalFloors;
+  private final FeedBounds bounds;
   private final FloorGaps gaps;
   private final ReturnBarrier barrier;
   private final Consumer<List<ChannelPeer>> staleListener;
-
-  /** Where to start fetching each owed head that is not above the log's floors. */
-  private final Map<FeedPosition, Start> starts = new HashMap<>();
 
   /** For each floor whose history is being fetched, when a holder last offered that. */
   private final Map<FeedPosition, Long> offerMillisByFloor = new HashMap<>();
 
   private long putCount;
 
-  /**
-   * With {@code isResumable}, a higher head or floor of the log is presumed to be on the fetched
-   * chain.
-   */
-  private record Start(long sequence, boolean isResumable) {}
-
   /** Takes the {@code staleListener} of the peers whose comparisons must be repeated. */
   FloorSelector(
       Channel channel,
       RetentionProof proof,
-      ProvisionalFloors provisionalFloors,
+      FeedBounds bounds,
       FloorGaps gaps,
       ReturnBarrier barrier,
       FloorNegotiator.Host host,
@@ -75,56 +57,10 @@ final class FloorSelector {
     this.log = channel.getLog();
     this.host = host;
     this.proof = proof;
-    this.provisionalFloors = provisionalFloors;
+    this.bounds = bounds;
     this.gaps = gaps;
     this.barrier = barrier;
     this.staleListener = staleListener;
-  }
-
-  /**
-   * Returns the {@code since} of a poll. One that is far ahead comes from a wrong clock, and starts
-   * no further feed.
-   */
-  long getSinceMillis(FeedPosition position, FloorQuery query) {
-    return getSinceMillis(position, query.isOpenFloor);
-  }
-
-  /**
-   * Returns the {@code maxBytes} of a poll, which leaves space for the index and for new messages.
-   * Idempotent posts need all of the own feed.
-   */
-  long getMaxBytes(FeedPosition position, boolean isOpenFloor) {
-    FeedFloor floor = isOpenFloor ? provisionalFloors.findFloor(position) : null;
-    return channel.isCache()
-            && channel.getMaxBytes() > 0
-            && !position.author().equals(context.getSelf())
-            && (floor == null || provisionalFloors.mayBeOwed(floor))
-            && log.countBranches(position.author()) < MAX_BUDGET_BRANCH_COUNT
-        ? channel.getMaxBytes() / 2
-        : 0;
-  }
-
-  private long getSinceMillis(FeedPosition position, boolean isOpenFloor) {
-    long sinceMillis = provisionalFloors.getSinceMillis(position.author());
-    return sinceMillis == 0
-            || (provisionalFloors.isSinceFromWrongClock() && !isOpenFloor)
-            || log.countBranches(position.author()) >= MAX_SINCE_BRANCH_COUNT
-        ? 0
-        : sinceMillis;
-  }
-
-  /**
-   * Returns whether {@code since} may exclude the missing predecessors of {@code head}. Only a
-   * raised value leaves a gap above held messages, which may be a former replica's.
-   */
-  boolean mayExcludeBacklog(FeedPosition head) {
-    long sinceMillis = getSinceMillis(head, false);
-    return sinceMillis > 0
-        && channel.getRole() == Channel.Role.FOLLOWER
-        && head.sequence() > channel.getFeedEnd(head.author()) + 1
-        && log.getDamagedFeedLength(head.author()) == 0
-        && log.getMaxTimestamp(head.author()) < sinceMillis
-        && (provisionalFloors.wasSinceRaised() || log.getHeads(head.author()).isEmpty());
   }
 
   /**
@@ -134,7 +70,7 @@ final class FloorSelector {
    */
   void excludeBacklog(FeedPosition head, FloorQuery query, List<FloorPoll.Vote> votes) {
     votes.removeIf(vote -> !isValidVote(vote, query));
-    if (votes.isEmpty() || !mayExcludeBacklog(head)) {
+    if (votes.isEmpty() || !bounds.mayExcludeBacklog(head)) {
       return;
     }
     FloorPoll.Vote chosen = selectVote(votes);
@@ -151,42 +87,9 @@ final class FloorSelector {
     }
   }
 
-  /** Returns where to start fetching an admitted head that is not above the log's floors, or 0. */
-  long getStartSequence(FeedPosition head) {
-    Start start = starts.get(head);
-    if (start == null) {
-      return 0;
-    }
-    return start.isResumable()
-        ? Math.max(start.sequence(), findEndBelow(head) + 1)
-        : start.sequence();
-  }
-
-  boolean isResumable(FeedPosition head) {
-    Start start = starts.get(head);
-    return start != null && start.isResumable();
-  }
-
-  /**
-   * Returns the sequence number of the log's highest head or floor below {@code position}, or 0.
-   */
-  private long findEndBelow(FeedPosition position) {
-    List<FeedPosition> ends = new ArrayList<>(log.getHeads(position.author()));
-    log.getFloors(position.author()).forEach(floor -> ends.add(floor.getPosition()));
-    return ends.stream()
-        .mapToLong(FeedPosition::sequence)
-        .filter(sequence -> sequence < position.sequence())
-        .max()
-        .orElse(0);
-  }
-
   /** Returns the number of floors that polls have added or given another reason. */
   long getPutCount() {
     return putCount;
-  }
-
-  void removeFetchedHeads() {
-    starts.keySet().removeIf(log::contains);
   }
 
   /** Returns whether a floor has just been without a holder for {@link #HOLDER_TIMEOUT_MILLIS}. */
@@ -298,14 +201,10 @@ final class FloorSelector {
         floor,
         isFeedEnd,
         (isGap, isGapDeferred) ->
-            provisionalFloors.putFloor(
+            bounds.putFloor(
                 floor, isGap, isGapDeferred, floor.isPruned() ? 0 : sinceMillis, soleWitness));
     putCount++;
     host.onFloorAdded(floor.credential().getMemberId());
-  }
-
-  private static boolean isExcluded(FloorQuery query, long timestampMillis) {
-    return timestampMillis > 0 && timestampMillis < query.sinceMillis;
   }
 
   /**
@@ -316,10 +215,7 @@ final class FloorSelector {
       return false;
     }
     FeedFloor floor = vote.floor();
-    return floor == null
-        || (floor.isPruned()
-            ? channel.hasRetentionPolicy() || query.maxBytes > 0
-            : isExcluded(query, floor.timestampMillis()));
+    return floor == null || bounds.isFloorAllowed(floor, query);
   }
 
   private boolean isAttachable(@Nullable FeedFloor floor) {
@@ -337,7 +233,7 @@ final class FloorSelector {
     if (!votes.stream().allMatch(vote -> host.isPenalized(vote.peer()))) {
       votes.removeIf(vote -> host.isPenalized(vote.peer()));
     }
-    FeedFloor openFloor = provisionalFloors.findFloor(position);
+    FeedFloor openFloor = bounds.findFloor(position);
     if (log.contains(position) || query.isOpenFloor != (openFloor != null)) {
       return; // Another poll or an append has decided meanwhile.
     }
@@ -349,7 +245,7 @@ final class FloorSelector {
     FeedFloor floor = chosen.floor();
     boolean isResumable = query.isOpenFloor && query.refusers.isEmpty();
     if (floor != null
-        && !(isResumable && floor.sequence() < findEndBelow(position))
+        && !(isResumable && floor.sequence() < bounds.findEndBelow(position))
         && (query.refusers.contains(chosen.peer()) || !isBelowAttachment(floor, position))
         && isFloorNeeded(position, floor, query, votes)) {
       if (!context.getAuthenticator().isTrusted(floor.credential())) {
@@ -369,7 +265,7 @@ final class FloorSelector {
     }
     if (log.isBelowFloor(position)
         || position.sequence() <= channel.getFeedLength(position.author())) {
-      starts.put(position, new Start(chosen.getSequence() + 1, isResumable));
+      bounds.setStart(position, chosen.getSequence() + 1, isResumable);
     }
     if (query.isOpenFloor) {
       offerMillisByFloor.putIfAbsent(position, context.getTimeMillis());
@@ -403,36 +299,35 @@ final class FloorSelector {
       FeedFloor floor, FloorQuery query, FloorPoll.Vote vote, @Nullable MemberId soleWitness) {
     FeedPosition position = floor.getPosition();
     boolean isCovered = vote.getSequence() >= floor.sequence();
-    boolean mayBeOwed = provisionalFloors.mayBeOwed(floor);
+    boolean mayBeOwed = bounds.mayBeOwed(floor);
     MemberId witness =
-        vote.peer().getId().equals(provisionalFloors.getSoleWitness(floor)) ? soleWitness : null;
+        vote.peer().getId().equals(bounds.getSoleWitness(floor)) ? soleWitness : null;
     FeedFloor pruned = floor.withReason(FeedFloor.Reason.PRUNED);
     FeedFloor excluded = floor.withReason(FeedFloor.Reason.EXCLUDED);
-    if (provisionalFloors.isPruned(floor)) {
+    if (bounds.isPruned(floor)) {
       if ((isCovered && vote.isPruned()) || isShownEnded(floor, vote)) {
-        provisionalFloors.putFloor(pruned, false, false, 0, witness);
+        bounds.putFloor(pruned, false, false, 0, witness);
       } else if (vote.isHeld()) {
         putFloor(excluded, true, isCovered ? query.sinceMillis : 0, null);
         return isCovered;
       }
     } else if (isCovered && vote.isPruned() && (mayBeOwed || soleWitness == null)) {
       if (!offerMillisByFloor.containsKey(position)) {
-        starts.remove(position);
+        bounds.removeStart(position);
         putFloor(pruned, true, 0, soleWitness);
       }
     } else if (isCovered
-        || (!mayBeOwed
-            && provisionalFloors.isExcludedBySince(position.author(), vote.timestampMillis()))) {
+        || (!mayBeOwed && bounds.isExcludedBySince(position.author(), vote.timestampMillis()))) {
       // A holder that received old messages late votes lower. They would follow newer ones.
-      provisionalFloors.putFloor(
+      bounds.putFloor(
           excluded,
           false,
           false,
-          provisionalFloors.getSinceMillis(position.author()),
+          bounds.getSinceMillis(position.author()),
           mayBeOwed ? soleWitness : witness);
-      if (provisionalFloors.isOwed(excluded)) {
+      if (bounds.isOwed(excluded)) {
         // The voter has a lower bound on the timestamps than the floor.
-        provisionalFloors.forgetFloor(position);
+        bounds.forgetFloor(position);
       }
     } else {
       return !mayBeOwed && channel.getRole() != Channel.Role.FOLLOWER;
@@ -442,7 +337,7 @@ final class FloorSelector {
 
   /** Returns whether a holder of the message at {@code floor} shows that it is not owed. */
   private boolean isShownEnded(FeedFloor floor, FloorPoll.Vote vote) {
-    boolean isConfirmed = provisionalFloors.getSoleWitness(floor) == null;
+    boolean isConfirmed = bounds.getSoleWitness(floor) == null;
     return vote.isHeld()
         && (isConfirmed || (vote.clock() > 0 && context.getNetworkClock().isSettled()))
         && ((isConfirmed && !proof.isPeriodExtended()) || proof.hasEnded(vote.clock()));

@@ -16,25 +16,25 @@ final class HiddenHistory {
 
   private final Channel channel;
   private final NodeContext context;
-  private final ProvisionalFloors floors;
+  private final FeedBounds bounds;
   private final Runnable progressListener;
   private final Timer timer;
   private boolean isSyncPending;
   private boolean isClosed;
 
-  HiddenHistory(Channel channel, ProvisionalFloors floors, Runnable progressListener) {
+  HiddenHistory(Channel channel, FeedBounds bounds, Runnable progressListener) {
     this.channel = channel;
     this.context = channel.getContext();
-    this.floors = floors;
+    this.bounds = bounds;
     this.progressListener = progressListener;
     this.timer = context.createTimer(this::deliverBatch);
-    channel.getLog().setHiddenFloorTest(floors::isHidden);
+    channel.getLog().setHiddenFloorTest(bounds::isHidden);
   }
 
   boolean isDeliveryPending() {
     return isSyncPending
         || (channel.getRole() == Channel.Role.FOLLOWER
-            && channel.getLog().hasHiddenMessages(floors.getSinceMillis()));
+            && channel.getLog().hasHiddenMessages(bounds.getSinceMillis()));
   }
 
   /** Defers the delivery to another task, because a follow sets its {@code since} afterwards. */
@@ -52,7 +52,7 @@ final class HiddenHistory {
         () -> {
           for (int count = 0;
               count < MAX_BATCH_RECORD_COUNT
-                  && channel.getLog().deliverHiddenMessages(floors.getSinceMillis());
+                  && channel.getLog().deliverHiddenMessages(bounds.getSinceMillis());
               count++) {
             isSyncPending = true;
           }

@@ -3,13 +3,19 @@ package io.balticrelay.protocol.retention;
 import io.balticrelay.protocol.channel.Channel;
 import io.balticrelay.protocol.channel.NodeContext;
 import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.message.Dependency;
 import io.balticrelay.protocol.message.FeedFloor;
 import io.balticrelay.protocol.message.FeedPosition;
+import io.balticrelay.protocol.message.Hash;
+import io.balticrelay.protocol.message.HeaderExtension;
+import io.balticrelay.protocol.message.MessageHeader;
+import io.balticrelay.protocol.message.MessageRange;
+import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.port.ChannelLog;
 import io.balticrelay.protocol.port.StateStore;
-import io.balticrelay.protocol.wire.WireReader;
+import io.balticrelay.protocol.port.StoreException;
+import io.balticrelay.protocol.retention.FloorEntries.Entry;
 import io.balticrelay.protocol.wire.WireWriter;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -21,22 +27,21 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides below which of a log's open floors history may be owed. The log has each floor's reason.
- * The channel's state only caches what polls have confirmed: an excluded floor without an entry is
- * polled again.
+ * Decides where each feed of a log starts, for retention, {@code since} and {@code max_bytes}
+ * alike:
+ *
+ * <ul>
+ *   <li>which floors a feed may get, and the limits of the poll that {@link FloorNegotiator} runs;
+ *   <li>below which of the log's floors history is owed, and from where it is fetched;
+ *   <li>whether a range at or below a floor may be appended.
+ * </ul>
  */
-final class ProvisionalFloors {
-  private static final String KEY_PREFIX = "floor-";
-  private static final String FORGOTTEN_KEY_PREFIX = "forgotten-floor-";
-
+public final class FeedBounds {
   /** Has the last {@code since} that the wall clock had almost reached when it was set. */
   private static final String REACHED_SINCE_KEY = "reached-since";
 
   /** Exists once the application has raised the {@code since} of a followed channel. */
   private static final String RAISED_SINCE_KEY = "raised-since";
-
-  /** Has the end that the log had of a feed when an operator erased the evidence of its rest. */
-  private static final String FORGOTTEN_FEED_KEY_PREFIX = "forgotten-feed-";
 
   /** The time in which an author can recruit another replica. */
   private static final int REFUSAL_TIMEOUT_MILLIS = 10_000;
@@ -44,12 +49,21 @@ final class ProvisionalFloors {
   /** Likewise for a follower. In a large channel, an author recruits only after 15 s. */
   private static final int FOLLOWER_REFUSAL_TIMEOUT_MILLIS = 20_000;
 
+  /**
+   * Each may need a hidden branch and its copy. That leaves a quarter to forks and pruned floors.
+   */
+  private static final int MAX_SINCE_BRANCH_COUNT = ChannelLog.MAX_BRANCH_COUNT / 4;
+
+  /** Each skipped backlog takes a branch. Above this, it is fetched and then evicted. */
+  private static final int MAX_BUDGET_BRANCH_COUNT = ChannelLog.MAX_BRANCH_COUNT * 3 / 4;
+
   private final Channel channel;
   private final NodeContext context;
   private final ChannelLog log;
   private final StateStore state;
   private final RetentionProof proof;
-  private final Map<FeedPosition, Entry> entries = new HashMap<>();
+  private final FloorEntries entries;
+  private final AwaitedBranches awaitedBranches;
 
   /** For each author, the first and the last refusal of a series of acknowledgements. */
   private final Map<MemberId, Refusals> refusalsByAuthor = new HashMap<>();
@@ -57,8 +71,8 @@ final class ProvisionalFloors {
   /** The authors of whom the log has lost a message below an excluded floor. */
   private final Set<MemberId> damagedAuthors = new HashSet<>();
 
-  /** The owed floors that an operator has told the device not to wait for. */
-  private final Set<String> forgottenKeys;
+  /** Where to start fetching each owed head that is not above the log's floors. */
+  private final Map<FeedPosition, Start> starts = new HashMap<>();
 
   /** A snapshot, which may still have floors that appends have closed or pruning has raised. */
   private List<FeedFloor> openFloors = List.of();
@@ -74,42 +88,31 @@ final class ProvisionalFloors {
   private boolean wasSinceRaised;
 
   /**
-   * What a poll has confirmed of the floor at {@code position}.
-   *
-   * @param sinceMillis the time before which it excludes messages; 0 if peers have pruned them, or
-   *     if a holder has refuted that
-   * @param soleWitness the only peer that has reported it, if no second one has
+   * With {@code isResumable}, a higher head or floor of the log is presumed to be on the fetched
+   * chain.
    */
-  record Entry(FeedPosition position, long sinceMillis, @Nullable MemberId soleWitness) {
-    static Entry readFrom(WireReader reader) {
-      return new Entry(
-          FeedPosition.readFrom(reader),
-          reader.readVarint(),
-          reader.readOptional(MemberId::readFrom));
-    }
+  private record Start(long sequence, boolean isResumable) {}
 
-    void writeTo(WireWriter writer) {
-      position.writeTo(writer);
-      writer.writeVarint(sinceMillis);
-      writer.writeOptional(soleWitness, MemberId::writeTo);
-    }
+  /** What the catch-up expects from its peers. */
+  public interface Offers {
+    /** Returns whether {@code position} is missing, and has an unexpired offer. */
+    boolean isFetching(FeedPosition position);
+
+    /** Returns whether a peer offers a head at {@code sequence} that may precede {@code range}. */
+    boolean isBranchHeadOffered(MessageRange range, long sequence);
   }
 
   /** The requests for one unsaved post, whose sequence number is {@code sequence}. */
   private record Refusals(long sequence, long firstMillis, long lastMillis, boolean isTimedOut) {}
 
-  ProvisionalFloors(Channel channel, RetentionProof proof) {
+  FeedBounds(Channel channel, RetentionProof proof, AwaitedBranches awaitedBranches) {
     this.channel = channel;
     this.context = channel.getContext();
     this.log = channel.getLog();
     this.proof = proof;
     state = context.getStore().getChannelState(channel.getId());
-    for (String key : state.listKeys(KEY_PREFIX)) {
-      ByteBuffer value = ByteBuffer.wrap(Objects.requireNonNull(state.readValue(key)));
-      Entry entry = WireReader.decodeValue(value, Entry::readFrom);
-      entries.put(entry.position(), entry);
-    }
-    forgottenKeys = new HashSet<>(state.listKeys(FORGOTTEN_KEY_PREFIX));
+    entries = new FloorEntries(state);
+    this.awaitedBranches = awaitedBranches;
     wasSinceRaised = state.readValue(RAISED_SINCE_KEY) != null;
   }
 
@@ -123,18 +126,14 @@ final class ProvisionalFloors {
     isSinceInitialized = true;
   }
 
-  /** Makes the next value of the option the first one. */
-  void resetSinceOption() {
+  /** Reports an unfollow, which makes the next value of the option the first one. */
+  public void resetSinceOption() {
     if (wasSinceRaised) {
       context.tryStoreOperation(() -> state.removeValue(RAISED_SINCE_KEY));
       context.requestSync();
     }
     wasSinceRaised = false;
     isSinceInitialized = false;
-  }
-
-  boolean wasSinceRaised() {
-    return wasSinceRaised;
   }
 
   long getSinceMillis() {
@@ -159,7 +158,7 @@ final class ProvisionalFloors {
   }
 
   /** Returns whether {@code since} was taken from a clock that has turned out to be far ahead. */
-  boolean isSinceFromWrongClock() {
+  private boolean isSinceFromWrongClock() {
     return wasSinceReached
         && isSinceAhead(context.getNetworkClock().correctTimestamp(context.getWallTimeMillis()));
   }
@@ -177,18 +176,18 @@ final class ProvisionalFloors {
     if (floor.reason() != FeedFloor.Reason.UNKNOWN) {
       return floor.isPruned();
     }
-    Entry entry = entries.get(floor.getPosition());
+    Entry entry = entries.findEntry(floor);
     return channel.hasRetentionPolicy() && (entry == null || entry.sinceMillis() == 0);
   }
 
   /** Returns the lowest {@code since} for which the excluded {@code floor} is known to be right. */
   long getConfirmedSinceMillis(FeedFloor floor) {
-    Entry entry = entries.get(floor.getPosition());
+    Entry entry = entries.findEntry(floor);
     return entry == null || entry.sinceMillis() == 0 ? Long.MAX_VALUE : entry.sinceMillis();
   }
 
   @Nullable MemberId getSoleWitness(FeedFloor floor) {
-    Entry entry = entries.get(floor.getPosition());
+    Entry entry = entries.findEntry(floor);
     return entry == null ? null : entry.soleWitness();
   }
 
@@ -205,7 +204,7 @@ final class ProvisionalFloors {
    * excluded is fetched only if the author finds no other holder, and is then hidden.
    */
   boolean isOwed(FeedFloor floor) {
-    Entry entry = entries.get(floor.getPosition());
+    Entry entry = entries.findEntry(floor);
     return !isPruned(floor)
         && !isExcludedBySince(floor.credential().getMemberId(), floor.timestampMillis())
         && (channel.getRole() == Channel.Role.FOLLOWER
@@ -250,7 +249,7 @@ final class ProvisionalFloors {
    * floor} owed.
    */
   boolean isHidden(FeedFloor floor) {
-    Entry entry = entries.get(floor.getPosition());
+    Entry entry = entries.findEntry(floor);
     return isLastResort(floor.credential().getMemberId())
         && !isPruned(floor)
         && floor.timestampMillis() > 0
@@ -301,13 +300,13 @@ final class ProvisionalFloors {
   }
 
   /** Returns whether a post of {@code author} has found no other holder within the timeout. */
-  boolean isHolderNeeded(MemberId author) {
+  private boolean isHolderNeeded(MemberId author) {
     Refusals refusals = refusalsByAuthor.get(author);
     return refusals != null && refusals.isTimedOut();
   }
 
   /** Returns whether {@code position} is a follower's hidden floor, and no repair needs it. */
-  boolean isFetchedForPeers(FeedPosition position) {
+  public boolean isFetchedForPeers(FeedPosition position) {
     if (channel.getRole() != Channel.Role.FOLLOWER
         || !isHolderNeeded(position.author())
         || damagedAuthors.contains(position.author())) {
@@ -326,7 +325,7 @@ final class ProvisionalFloors {
     for (FeedFloor floor : owedFloors) {
       if (floor.credential().getMemberId().equals(position.author())
           && floor.sequence() < position.sequence()) {
-        Entry entry = entries.get(floor.getPosition());
+        Entry entry = entries.findEntry(floor);
         if ((channel.getRole() == Channel.Role.REPLICA
                 || (entry != null && entry.sinceMillis() == 0))
             && !hasSuccessor(floor)
@@ -342,7 +341,7 @@ final class ProvisionalFloors {
    * Returns whether history below {@code floor} is owed, or may be after a lowered {@code since}.
    */
   boolean mayBeOwed(FeedFloor floor) {
-    Entry entry = entries.get(floor.getPosition());
+    Entry entry = entries.findEntry(floor);
     return isOwed(floor)
         || (!isPruned(floor)
             && channel.getRole() == Channel.Role.FOLLOWER
@@ -360,7 +359,7 @@ final class ProvisionalFloors {
     }
     return mayBeOwed(floor)
         || (channel.getRole() == Channel.Role.FOLLOWER
-            && (isNewWitness || !entries.containsKey(floor.getPosition())));
+            && (isNewWitness || entries.findEntry(floor) == null));
   }
 
   /** Returns the floor at {@code position}, or null if the log has none or holds that message. */
@@ -374,7 +373,7 @@ final class ProvisionalFloors {
   }
 
   /** Returns whether the log lacks messages of {@code author} that retention has not ended. */
-  boolean isHistoryExcluded(MemberId author) {
+  public boolean isHistoryExcluded(MemberId author) {
     return log.getFloors(author).stream()
         .anyMatch(floor -> !isPruned(floor) && !log.contains(floor.getPosition()));
   }
@@ -408,10 +407,7 @@ final class ProvisionalFloors {
    * @throws StoreException if the write fails
    */
   void forgetFloor(FeedPosition position) {
-    String key = FORGOTTEN_KEY_PREFIX + formatPosition(position);
-    if (!forgottenKeys.contains(key)) {
-      state.writeValue(key, new byte[1]);
-      forgottenKeys.add(key);
+    if (entries.forgetFloor(position)) {
       invalidateSnapshot();
     }
   }
@@ -422,16 +418,11 @@ final class ProvisionalFloors {
    * @throws StoreException if the write fails
    */
   void forgetFeed(MemberId author) {
-    state.writeValue(FORGOTTEN_FEED_KEY_PREFIX + author, encodeFeedEnd(author));
+    entries.forgetFeed(author, channel.getFeedEnd(author));
   }
 
   boolean isFeedForgotten(MemberId author) {
-    return Arrays.equals(
-        state.readValue(FORGOTTEN_FEED_KEY_PREFIX + author), encodeFeedEnd(author));
-  }
-
-  private byte[] encodeFeedEnd(MemberId author) {
-    return WireWriter.encodeValue(writer -> writer.writeVarint(channel.getFeedEnd(author)));
+    return entries.isFeedForgotten(author, channel.getFeedEnd(author));
   }
 
   /** Returns the time from which the device has all messages, once it is current. */
@@ -465,36 +456,26 @@ final class ProvisionalFloors {
       long floorSinceMillis,
       @Nullable MemberId witness) {
     invalidateSnapshot();
-    Entry entry = new Entry(floor.getPosition(), floorSinceMillis, witness);
     boolean needsEntry = !floor.isPruned() || witness != null;
-    if (needsEntry && !entry.equals(entries.get(entry.position()))) {
-      state.writeValue(
-          KEY_PREFIX + formatPosition(entry.position()), WireWriter.encodeValue(entry::writeTo));
-      entries.put(entry.position(), entry);
+    if (needsEntry) {
+      entries.putEntry(new Entry(floor.getPosition(), floorSinceMillis, witness));
     }
     log.addFloor(floor, isGap, isGapDeferred);
     proof.storeProof();
     if (!needsEntry) {
-      removeEntry(entry.position());
+      entries.removeEntry(floor.getPosition());
     }
   }
 
   /** Records the reasons of the pruned floors of format 3, and removes the obsolete entries. */
   void updateStoredFloors() {
-    Set<FeedPosition> obsoletePositions = new HashSet<>(entries.keySet());
-    Set<String> obsoleteKeys = new HashSet<>(forgottenKeys);
-    for (FeedFloor floor : log.getOpenFloors()) {
-      obsoletePositions.remove(floor.getPosition());
-      obsoleteKeys.remove(FORGOTTEN_KEY_PREFIX + formatPosition(floor.getPosition()));
+    List<FeedFloor> floors = log.getOpenFloors();
+    for (FeedFloor floor : floors) {
       if (!floor.isPruned() && isPruned(floor)) {
         log.addFloor(floor.withReason(FeedFloor.Reason.PRUNED), false);
       }
     }
-    obsoletePositions.forEach(this::removeEntry);
-    for (String key : obsoleteKeys) {
-      state.removeValue(key);
-      forgottenKeys.remove(key);
-    }
+    entries.retainFloors(floors);
     invalidateSnapshot();
   }
 
@@ -507,22 +488,280 @@ final class ProvisionalFloors {
       for (FeedFloor floor : openFloors) {
         if (isOwed(floor)
             && !(channel.getRole() == Channel.Role.FOLLOWER && isHidden(floor))
-            && !forgottenKeys.contains(
-                FORGOTTEN_KEY_PREFIX + formatPosition(floor.getPosition()))) {
+            && !entries.isForgotten(floor)) {
           owedFloors.add(floor);
         }
       }
     }
   }
 
-  private void removeEntry(FeedPosition position) {
-    if (entries.containsKey(position)) {
-      state.removeValue(KEY_PREFIX + formatPosition(position));
-      entries.remove(position);
+  /**
+   * Returns the {@code since} of a poll. One that is far ahead comes from a wrong clock, and starts
+   * no further feed.
+   */
+  long getPollSinceMillis(FeedPosition position, boolean isOpenFloor) {
+    long feedSinceMillis = getSinceMillis(position.author());
+    return feedSinceMillis == 0
+            || (isSinceFromWrongClock() && !isOpenFloor)
+            || log.countBranches(position.author()) >= MAX_SINCE_BRANCH_COUNT
+        ? 0
+        : feedSinceMillis;
+  }
+
+  /**
+   * Returns the {@code maxBytes} of a poll, which leaves space for the index and for new messages.
+   * Idempotent posts need all of the own feed.
+   */
+  long getPollMaxBytes(FeedPosition position, boolean isOpenFloor) {
+    FeedFloor floor = isOpenFloor ? findFloor(position) : null;
+    return channel.isCache()
+            && channel.getMaxBytes() > 0
+            && !position.author().equals(context.getSelf())
+            && (floor == null || mayBeOwed(floor))
+            && log.countBranches(position.author()) < MAX_BUDGET_BRANCH_COUNT
+        ? channel.getMaxBytes() / 2
+        : 0;
+  }
+
+  /**
+   * Returns whether {@code since} may exclude the missing predecessors of {@code head}. Only a
+   * raised value leaves a gap above held messages, which may be a former replica's.
+   */
+  boolean mayExcludeBacklog(FeedPosition head) {
+    long pollSinceMillis = getPollSinceMillis(head, false);
+    return pollSinceMillis > 0
+        && channel.getRole() == Channel.Role.FOLLOWER
+        && head.sequence() > channel.getFeedEnd(head.author()) + 1
+        && log.getDamagedFeedLength(head.author()) == 0
+        && log.getMaxTimestamp(head.author()) < pollSinceMillis
+        && (wasSinceRaised || log.getHeads(head.author()).isEmpty());
+  }
+
+  /** Returns whether any limit may let the unknown feed of {@code head} start above message 1. */
+  boolean mayHaveFloor(FeedPosition head) {
+    return channel.hasRetentionPolicy()
+        || getSinceMillis(head.author()) > 0
+        || (head.sequence() > 1 && getPollMaxBytes(head, false) > 0);
+  }
+
+  /** Returns whether the policy, or a limit in the poll of {@code query}, allows {@code floor}. */
+  boolean isFloorAllowed(FeedFloor floor, FloorQuery query) {
+    return floor.isPruned()
+        ? channel.hasRetentionPolicy() || query.maxBytes > 0
+        : floor.timestampMillis() > 0 && floor.timestampMillis() < query.sinceMillis;
+  }
+
+  /** Returns where to start fetching an admitted head that is not above the log's floors, or 0. */
+  public long getStartSequence(FeedPosition head) {
+    Start start = starts.get(head);
+    if (start == null) {
+      return 0;
+    }
+    return start.isResumable()
+        ? Math.max(start.sequence(), findEndBelow(head) + 1)
+        : start.sequence();
+  }
+
+  /**
+   * Returns whether {@code head} is a floor whose {@link #getStartSequence} follows the appends.
+   */
+  public boolean isResumable(FeedPosition head) {
+    Start start = starts.get(head);
+    return start != null && start.isResumable();
+  }
+
+  void setStart(FeedPosition head, long sequence, boolean isResumable) {
+    starts.put(head, new Start(sequence, isResumable));
+  }
+
+  void removeStart(FeedPosition head) {
+    starts.remove(head);
+  }
+
+  void removeFetchedHeads() {
+    starts.keySet().removeIf(log::contains);
+  }
+
+  /**
+   * Returns the sequence number of the log's highest head or floor below {@code position}, or 0.
+   */
+  long findEndBelow(FeedPosition position) {
+    List<FeedPosition> ends = new ArrayList<>(log.getHeads(position.author()));
+    log.getFloors(position.author()).forEach(floor -> ends.add(floor.getPosition()));
+    return ends.stream()
+        .mapToLong(FeedPosition::sequence)
+        .filter(sequence -> sequence < position.sequence())
+        .max()
+        .orElse(0);
+  }
+
+  /**
+   * Returns whether an earlier policy has pruned an unexpired message above {@code sequence} on the
+   * chain to {@code position}, or on any chain if the log lacks {@code position}. Returns true
+   * after a read error.
+   */
+  public boolean hasPrunedRetainedMessage(FeedPosition position, long sequence) {
+    if (!proof.isPeriodExtended()) {
+      return false;
+    }
+    try {
+      List<FeedFloor> floors = log.getFloors(position.author());
+      if (log.contains(position)) {
+        FeedFloor chainFloor = log.findChainFloor(position);
+        floors = chainFloor == null ? List.of() : List.of(chainFloor);
+      }
+      return floors.stream()
+          .anyMatch(
+              floor ->
+                  floor.sequence() > sequence
+                      && isPruned(floor)
+                      && !log.contains(floor.getPosition())
+                      && !proof.hasEnded(floor.clock()));
+    } catch (StoreException e) {
+      return true;
     }
   }
 
-  private static String formatPosition(FeedPosition position) {
-    return position.author() + "-" + Long.toHexString(position.hashHigh());
+  /** Returns whether an acknowledgement for {@code author} waits for the history below a floor. */
+  public boolean isHistoryAwaited(MemberId author) {
+    return isHolderNeeded(author) && isHistoryExcluded(author);
+  }
+
+  public boolean isPeriodExtended() {
+    return proof.isPeriodExtended();
+  }
+
+  /** Returns whether {@code since} may exclude a message with {@code timestampMillis}. */
+  public boolean isBeforeStart(long timestampMillis) {
+    return timestampMillis < channel.getSinceMillis();
+  }
+
+  /**
+   * Returns whether {@code range} reaches the owed floor {@code head}, and the log lacks its
+   * predecessor. The log reports such a range as a duplicate.
+   */
+  public boolean isDetachedHistory(MessageRange range, FeedPosition head) {
+    return range.getLastSequence() >= head.sequence()
+        && getStartSequence(head) > 0
+        && channel.isFloor(head)
+        && !log.contains(head)
+        && !hasPredecessor(range);
+  }
+
+  /**
+   * Returns whether {@code range} would precede a branch that it depends on. The log accepts any
+   * dependency whose sequence number is below a floor, but a fork reuses such numbers.
+   */
+  public boolean precedesMergedBranch(MessageRange range, FeedPosition first, Offers offers) {
+    Post post = range.posts().get(0);
+    MessageHeader header = post.header();
+    if (header == null || !post.hasDependencyIn(channel.getId()) || log.contains(first)) {
+      return false;
+    }
+    List<FeedFloor> floors = log.getFloors(range.author());
+    for (Dependency dependency : HeaderExtension.getDependencies(header)) {
+      long sequence = dependency.sequence();
+      if (dependency.channel().equals(channel.getId())
+          && floors.stream().anyMatch(floor -> sequence <= floor.sequence())
+          && (isBranchExpected(range, dependency, floors, offers)
+              || isCoveredBranchExpected(range, dependency, floors, offers)
+              || isOfferedFloor(sequence, header, floors, offers))
+          && log.findMessage(range.author(), sequence, dependency.tag()) == null) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Returns whether a floor at {@code sequence} is being fetched, and is too old to be a successor
+   * of the message with {@code header}.
+   */
+  private static boolean isOfferedFloor(
+      long sequence, MessageHeader header, List<FeedFloor> floors, Offers offers) {
+    return floors.stream()
+        .filter(floor -> floor.sequence() == sequence && !floor.isPruned())
+        .filter(floor -> !floor.coversTimes(header.clock(), header.timestampMillis()))
+        .map(FeedFloor::getPosition)
+        .anyMatch(offers::isFetching);
+  }
+
+  private boolean isBranchExpected(
+      MessageRange range, Dependency dependency, List<FeedFloor> floors, Offers offers) {
+    if (dependency.timestampMillis() > 0) {
+      if (!dependency.isBesideFloors(floors) || isBeforeStart(dependency.timestampMillis())) {
+        return false;
+      } else if (!channel.hasRetentionPolicy()) {
+        return true;
+      }
+    }
+    // The branch may be wholly pruned, so only an offer of its head shows that it will arrive.
+    return offers.isBranchHeadOffered(range, dependency.sequence());
+  }
+
+  /**
+   * Returns whether {@code range} is history below an excluded floor, and {@code dependency} is
+   * owed too.
+   */
+  private boolean isCoveredBranchExpected(
+      MessageRange range, Dependency dependency, List<FeedFloor> floors, Offers offers) {
+    return !isBeforeStart(dependency.timestampMillis())
+        && floors.stream()
+            .anyMatch(
+                floor ->
+                    !floor.isPruned()
+                        && range.firstSequence() <= floor.sequence()
+                        && !log.contains(floor.getPosition()))
+        && (awaitedBranches.awaitBranch(range.author(), dependency)
+            || offers.isBranchHeadOffered(range, dependency.sequence()));
+  }
+
+  /**
+   * Returns whether {@code range} would start or resume history below a floor although no poll has
+   * asked for that. Readers would get it after its successors.
+   *
+   * @param requestedHead the head for which {@code range} was requested, or null
+   */
+  public boolean isUnrequestedBackfill(
+      MessageRange range, @Nullable FeedPosition requestedHead, boolean isForkSearch) {
+    if (!log.isBelowFloor(new FeedPosition(range.author(), range.firstSequence(), Hash.ZERO))) {
+      return false;
+    }
+    return (requestedHead == null || !isRequestedBelowFloor(range, requestedHead, isForkSearch))
+        && hasPredecessor(range)
+        && !(log.getHeads(range.author()).contains(getPredecessor(range))
+            && isNewerThanFloor(range));
+  }
+
+  /** A request for a head above the floor may predate it, or may lead to another branch. */
+  private boolean isRequestedBelowFloor(
+      MessageRange range, FeedPosition head, boolean isForkSearch) {
+    if (log.contains(head)) {
+      return false;
+    } else if (getStartSequence(head) > 0 || log.isBelowFloor(head)) {
+      return getStartSequence(head) > 0;
+    }
+    FeedFloor floor = Objects.requireNonNull(channel.findHighestFloor(range.author()));
+    // The log stores the pruned prefix of a fork without delivering it.
+    return (isForkSearch && floor.isPruned())
+        || range.posts().get(0).header() == null
+        || channel.getFeedLength(range.author()) <= floor.sequence()
+        || isNewerThanFloor(range);
+  }
+
+  private boolean isNewerThanFloor(MessageRange range) {
+    FeedFloor floor = Objects.requireNonNull(channel.findHighestFloor(range.author()));
+    MessageHeader header = range.posts().get(0).header();
+    return header != null && !floor.coversTimes(header.clock(), header.timestampMillis());
+  }
+
+  private static FeedPosition getPredecessor(MessageRange range) {
+    return new FeedPosition(range.author(), range.firstSequence() - 1, range.previousHash());
+  }
+
+  /** Returns whether {@code range} starts its feed, or follows a held message or a floor. */
+  public boolean hasPredecessor(MessageRange range) {
+    FeedPosition predecessor = getPredecessor(range);
+    return range.firstSequence() == 1 || log.contains(predecessor) || channel.isFloor(predecessor);
   }
 }
