@@ -2030,3 +2030,8 @@ expected failure, keeps its restarts, times and assertion.
 
 Its seeder moved to `SeedAuthors.java`, and writes its statements under the kind "note 1" instead of "name 1". A node now takes name statements out of the comparison,
 which would have removed the script's trigger. Their size and number, the times and the check are unchanged.
+
+## `ReadErrorTest.skipsTombstonesThatStayUnreadable`
+
+It required a post without any mark while the author's tombstones were unreadable, which lets a retry be delivered twice. It now requires exactly the mark of a possible repeat then,
+and exactly that of a repeat afterwards, instead of any mark. Its faults and times are unchanged.

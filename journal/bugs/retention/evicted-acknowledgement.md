@@ -23,3 +23,10 @@ again while the posts are unsaved, and another author must have displaced the wh
 | --- | --- | --- | --- |
 | 3000000100182, `device_order` | A channel's first post omitted the dependencies on logs without bytes, as if retention had emptied them everywhere. An eviction empties only this device's. This may have been the cause of seed 3000000000069 too. | A cache keeps its entry in the post order. | `postFollowsOwnPostInEvictedChannel` |
 | 3000000100263 and 3000000100287, `false_receipt` | After a read error at the start, the follow is retried in 10 s. A peer opened the log as an archive meanwhile, without its `max_bytes`, and it acknowledged a post. | A limited channel that is opened in any other role is on demand until the follow. | `limitedDeviceIsNoHolderWhileReadErrorDelaysItsOptions` |
+
+Seed 3000000003207 had the first of these too: at 54cc6b55 it fails, and passes with only that fix.
+
+## A backup without the last tombstones
+In seed 3000000300057, every member delivered a retry twice. Its author was a cache, restored from a backup that was copied during an eviction: the backup had the new floor, but not the
+run with those tombstones. The author therefore signed the retry as a new post. An author now marks its posts as possible repeats if its pruned own posts may lack a tombstone.
+The next pruning records the missing run, since the floor's own row then no longer shows it. `TombstoneTest.marksOwnPostAsPossibleRepeatIfBackupLacksItsTombstone` covers both moments.

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.message.HeaderExtension;
 import io.balticrelay.protocol.port.ReadStatus;
 import io.balticrelay.store.context.ReadErrorTimeout;
 import io.balticrelay.store.index.Tombstones;
@@ -290,9 +291,11 @@ class ReadErrorTest extends SmallStoreFixture {
 
     store.advanceTime(ReadErrorTimeout.LOSS_DELAY_TICK_COUNT);
 
-    assertThat(store.getLog().findRepeatMarks(head.post(), null)).isEmpty();
+    assertThat(store.getLog().findRepeatMarks(head.post(), null))
+        .isEqualTo(HeaderExtension.encodeRepeatMarks(true, false, List.of()));
     store.disk.isUnreadable = path -> false;
-    assertThat(store.getLog().findRepeatMarks(head.post(), null)).isNotEmpty();
+    assertThat(store.getLog().findRepeatMarks(head.post(), null))
+        .isEqualTo(HeaderExtension.encodeRepeatMarks(true, true, List.of()));
   }
 
   @Test

@@ -15,6 +15,7 @@ import io.balticrelay.store.index.Tombstones;
 import io.balticrelay.store.record.StoredMessage;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -108,6 +109,24 @@ class TombstoneTest {
     assertThat(store.getLog().findRepeatMarks(ownFeed.get(0).post(), null))
         .isEqualTo(HeaderExtension.encodeRepeatMarks(true, true, List.of()));
     assertThat(store.getLog().findRepeatMarks(ownFeed.get(1).post(), null)).isEmpty();
+  }
+
+  @Test
+  void marksOwnPostAsPossibleRepeatIfBackupLacksItsTombstone() throws IOException {
+    List<TestMessage> ownFeed = TestMessage.createTimedFeed(ALICE, 2);
+    ByteString expected = HeaderExtension.encodeRepeatMarks(true, false, List.of());
+    store.appendSingly(ownFeed.subList(0, 1));
+    pruneAll();
+    for (Path run : TestStore.listFiles(store.directory, ".*tombstones")) {
+      Files.delete(run);
+    }
+    store.restartStore();
+    assertThat(store.getLog().findRepeatMarks(ownFeed.get(0).post(), null)).isEqualTo(expected);
+
+    store.appendSingly(ownFeed.subList(1, 2));
+    pruneAll();
+
+    assertThat(store.getLog().findRepeatMarks(ownFeed.get(0).post(), null)).isEqualTo(expected);
   }
 
   @Test

@@ -104,7 +104,8 @@ public final class HeaderExtension {
   /**
    * Returns the fields by which an author states whether a post is also an earlier message.
    *
-   * @param mayRepeat whether the author has never had a part of its feed
+   * @param mayRepeat whether the author has neither the messages nor the tombstones of a part of
+   *     its feed
    * @param isRepeat whether the author has the post's tombstone
    * @param knownBranchEnds the short hashes of the last messages of the author's other branches
    */

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * POST    a hash of the author, the post id and the content; of the author alone for a lost message
  * KEY     the hash of an own post's idempotency key
  * KEYED   the id of an own post with such a key
- * OWN     the hash of POST again, for an own post
+ * OWN     the hash of POST again, for an own post; that of a lost one also for a missing run
  * </pre>
  */
 public final class Tombstones {
@@ -205,6 +205,16 @@ public final class Tombstones {
         && !hasDroppedRows();
   }
 
+  /**
+   * Returns whether a pruned own post may have no row. A backup of a running store can have a
+   * pruning's floor without its run.
+   */
+  public boolean mayLackOwnPost(long floorOffset) throws IOException {
+    return (floorOffset > 0 && findEntry(floorOffset) == null)
+        || containsPost(context.self(), LOST_CONTENT_HASH)
+        || hasDamagedRun;
+  }
+
   /** Durably adds the messages from the floor of {@code records} to {@code position}. */
   public synchronized void addMessages(RecordReader records, long position) throws IOException {
     LogPrefix floor = records.getView().getFloor();
@@ -212,6 +222,9 @@ public final class Tombstones {
       dropOldestRun(floor.lastOffset() - MIN_OFFSET_COUNT);
     }
     List<long[]> rows = new ArrayList<>();
+    if (floor.lastOffset() > 0 && findEntry(floor.lastOffset()) == null) {
+      rows.add(new long[] {OWN, createPostRow(context.self().value(), LOST_CONTENT_HASH)[1]});
+    }
     List<Long> words = new ArrayList<>();
     long offset = floor.lastOffset();
     long word = Rows.joinWords(floor.prefixHash(), 0);
@@ -230,9 +243,11 @@ public final class Tombstones {
             createPostRow(
                 extent.getAuthor(),
                 message == null ? LOST_CONTENT_HASH : message.getPost().hashContent()));
-        if (message != null && extent.getAuthor() == context.self().value()) {
+        if (extent.getAuthor() == context.self().value()) {
           rows.add(new long[] {OWN, rows.get(rows.size() - 1)[1]});
-          addKeyRows(message.getPost(), rows);
+          if (message != null) {
+            addKeyRows(message.getPost(), rows);
+          }
         }
       }
       while (offset < extent.getLastOffset()) {

@@ -365,7 +365,10 @@ public final class DiskChannelLog implements ChannelLog, Syncable, Closeable {
             self,
             (feed, records) ->
                 HeaderExtension.encodeRepeatMarks(
-                    feed.getBranches().stream().anyMatch(Branch::isDetached),
+                    feed.getBranches().stream().anyMatch(Branch::isDetached)
+                        || (feed.getBranches().stream().anyMatch(Branch::isPruned)
+                            && log.getTombstones()
+                                .mayLackOwnPost(records.getView().getFloor().lastOffset())),
                     PostCopies.hasTombstone(log.getTombstones(), self, post),
                     head == null
                         ? List.of()
