@@ -50,6 +50,7 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [Encrypt dependencies on private channels for each message](decisions/encrypted-private-dependencies.md)
 - [Keep dependency evidence for each branch](decisions/evidence-for-each-branch.md)
 - [A quick test loop, and one contract for the three logs](decisions/fast-tests.md)
+- [One class decides where a feed starts](decisions/feed-bounds.md)
 - [The fleet runner](decisions/fleet-runner.md)
 - [Floors that explain themselves](decisions/floor-reasons.md)
 - [The formats of release 0.2](decisions/formats-2.md)
