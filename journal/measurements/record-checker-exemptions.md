@@ -13,7 +13,7 @@ the promises. One was wider than they allow, and is now narrower.
 ## Corrections where the checker reported correct behavior
 
 A model that wrote none of the product made these. The letters are those of [the closing runs](closing-runs.md#recorded-loads) and of
-[the final check](final-recorded-check.md#reports). Each exemption but A and the identification in E is counted in the checker's output.
+[the final check](final-recorded-check.md#reports). The checker counts each exemption in its output, except A, F, M, the identification in E and the short count.
 
 | Report | Now accepted | Still reported |
 | --- | --- | --- |
@@ -24,11 +24,12 @@ A model that wrote none of the product made these. The letters are those of [the
 | N: `unreadable` after an addition | The member has not had the administrator in reach for 30 s, nor delivered a later post of it. | Any later one, and any in the device stream |
 | Final C: an offset without a message | It can stand for a removal before the reader's first message, or history pages show it as backfill. | An offset that any stream has delivered; a gap in an author's messages |
 | Final D: no start, with an error for `store/lock` | Every open or `stat` in the store fails. | A start that fails while only writes or syncs fail |
+| Final F: 409 for a change of members | The administrator has unfollowed the channel, as for every other request. | Every other |
 | A short `unsavedCount` | A disk error is active, and the status lists the channel in `uncountedChannels`. | Every other |
 | An aborted history page | An unfollow of that channel overlaps the request. | Every other |
 
 The load now restarts a node whose reply asks for that, after a start with an unreadable `outbox` or `state`. Such a store is read-only until a restart,
-and seed 391003 had 1,181 reports of one node that never got it.
+and seed 391003 had 1,185 reports of one node that never got it.
 
 Two checks are stricter. A `pruned` error needs retention or the reader's own limit; any was accepted before. A restored store's cursors are now
 checked in each channel without retention, where one such channel used to turn the check off for all.
