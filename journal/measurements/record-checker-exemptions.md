@@ -13,7 +13,7 @@ the promises. One was wider than they allow, and is now narrower.
 ## Corrections where the checker reported correct behavior
 
 A model that wrote none of the product made these. The letters are those of [the closing runs](closing-runs.md#recorded-loads) and of
-[the final check](final-recorded-check.md#reports). The checker counts each exemption in its output, except A, F, M, the identification in E and the short count.
+[the final check](final-recorded-check.md#reports). The checker counts each exemption in its output, except A, F, M, the identification in E, the short count and the two orders.
 
 | Report | Now accepted | Still reported |
 | --- | --- | --- |
@@ -26,6 +26,8 @@ A model that wrote none of the product made these. The letters are those of [the
 | Final D: no start, with an error for `store/lock` | Every open or `stat` in the store fails. | A start that fails while only writes or syncs fail |
 | Final F: 409 for a change of members | The administrator has unfollowed the channel, as for every other request. | Every other |
 | A short `unsavedCount` | A disk error is active, and the status lists the channel in `uncountedChannels`. | Every other |
+| A retry of a saved post answers `stored` | Retention or eviction has removed the post, so its author signs it again as a repeat. | `stored` without such a retry, or after the next `saved` |
+| Two orders of one post in history pages | It has expired, and devices show it with two timestamps: one never had the original. | Every unexpired post |
 | An aborted history page | An unfollow of that channel overlaps the request. | Every other |
 
 The load now restarts a node whose reply asks for that, after a start with an unreadable `outbox` or `state`. Such a store is read-only until a restart,
