@@ -35,3 +35,6 @@ and seed 391003 had 1,185 reports of one node that never got it.
 
 Two checks are stricter. A `pruned` error needs retention or the reader's own limit; any was accepted before. A restored store's cursors are now
 checked in each channel without retention, where one such channel used to turn the check off for all.
+
+A second model read the change of `check_record.py` for these rows, but not the two new modules. It accepts them: each excuse needs the recorded
+fault or request that causes it, ends at a deadline of the promises, and hides no missing, repeated or reordered message.
