@@ -281,7 +281,7 @@
         </plugins>
       </build>
     </profile>
-    <!-- Formatter check, Error Prone and NullAway. -Dquick leaves them out. -->
+    <!-- Formatter check, Error Prone, NullAway and the jars of sources. -Dquick leaves them out. -->
     <profile>
       <id>analysis</id>
       <activation>
@@ -328,6 +328,17 @@
                     <arg>${errorprone.options} -Xep:NullAway:OFF</arg>
                   </compilerArgs>
                 </configuration>
+              </execution>
+            </executions>
+          </plugin>
+          <plugin>
+            <artifactId>maven-source-plugin</artifactId>
+            <version>3.4.0</version>
+            <executions>
+              <execution>
+                <goals>
+                  <goal>jar-no-fork</goal>
+                </goals>
               </execution>
             </executions>
           </plugin>

@@ -20,7 +20,17 @@
         <include>CHANGELOG.md</include>
         <include>LICENSE</include>
         <include>docs/**</include>
+        <!-- The targets of the documentation's links. -->
+        <include>examples/**</include>
+        <include>journal/**</include>
+        <include>scripts/**</include>
+        <include>src/**</include>
+        <include>baltic-*/src/**</include>
       </includes>
+      <excludes>
+        <exclude>examples/target/**</exclude>
+        <exclude>**/__pycache__/**</exclude>
+      </excludes>
     </fileSet>
   </fileSets>
   <files>

@@ -224,4 +224,30 @@ class DashboardHistoryIT extends DashboardFixture {
 
     waitForListedText("line 3");
   }
+
+  @Test
+  void jumpsToATimeAndBackToTheLiveMessages() throws Exception {
+    fleet.startFollower("phone", contact);
+    postLines(contact, 0, 60);
+    contact.client().awaitMessages(CHANNEL, 60);
+    long timeMillis = (System.currentTimeMillis() / 1000 + 2) * 1000;
+    waitUntil("the time has passed", () -> System.currentTimeMillis() > timeMillis);
+    postLines(contact, 60, 200);
+    openDashboard("contact");
+    waitForListedText("line 199");
+
+    browser.executeScript(
+        """
+        arguments[0].valueAsNumber = arguments[1] - new Date().getTimezoneOffset() * 60000;
+        arguments[0].dispatchEvent(new Event("change"));
+        """,
+        page.findElement("before-time"),
+        timeMillis);
+    waitForListedText("line 59");
+    page.waitForPolls();
+    assertThat(page.getListedTexts()).startsWith(createTexts(10, 60).toArray(String[]::new));
+
+    page.findElement("newest-button").click();
+    waitUntil("the view is live", () -> page.getListedTexts().equals(createTexts(150, 200)));
+  }
 }

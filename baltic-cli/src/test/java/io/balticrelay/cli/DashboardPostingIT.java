@@ -11,6 +11,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
+import org.openqa.selenium.WebElement;
 
 /** A typed text reaches only the member and channel that it was typed for, at most once. */
 class DashboardPostingIT extends DashboardFixture {
@@ -158,12 +159,51 @@ class DashboardPostingIT extends DashboardFixture {
   }
 
   @Test
+  void tellsPrivateChannelsWithOneLabelApart() throws Exception {
+    fleet.startFollower("other", contact);
+    String otherChannel =
+        fleet.runSuccessfully("channel", "create", "hr", "--private", "--data", "other");
+    contact.client().sendRequest("PUT", "/v1/channels/" + otherChannel);
+    selectPrivateChannel();
+
+    assertThat(browser.findElements(By.cssSelector("#channels button[title^='private:']")))
+        .extracting(WebElement::getText)
+        .hasSize(2)
+        .doesNotHaveDuplicates()
+        .allMatch(text -> text.startsWith("hr (private)"));
+  }
+
+  @Test
+  void aRefusedNameKeepsTheSelectedChannel() {
+    page.findElement("follow-name").sendKeys("private:lobby", Keys.ENTER);
+
+    waitForText(browser, "error", "private");
+    assertThat(page.findElement("channel-name").getText()).isEqualTo(CHANNEL);
+  }
+
+  @Test
+  void unfollowsOnlyAfterAConfirmation() {
+    WebElement button = browser.findElement(By.cssSelector("#channels td:last-child button"));
+    assertThat(button.getSize().getHeight()).isGreaterThanOrEqualTo(44);
+    page.interceptRequests(
+        "window.hasUnfollowed ||= options.method === 'DELETE'; return send(path, options)");
+
+    Object hasUnfollowedEarly =
+        browser.executeScript(
+            "arguments[0].click(); const early = !!window.hasUnfollowed; arguments[0].click(); return early",
+            button);
+
+    assertThat(hasUnfollowedEarly).isEqualTo(false);
+    waitForText(browser, "channel-name", "not followed");
+  }
+
+  @Test
   void theSecondClickOfADoubleClickUnfollowsNothing() {
     page.interceptRequests(
         "window.hasUnfollowed ||= options.method === 'DELETE'; return send(path, options)");
 
     browser.executeScript(
-        "arguments[0].dispatchEvent(new MouseEvent('click', { detail: 2 }))",
+        "for (const detail of [1, 2]) arguments[0].dispatchEvent(new MouseEvent('click', { detail }))",
         browser.findElement(By.cssSelector("#channels td:last-child button")));
 
     assertThat(browser.executeScript("return !!window.hasUnfollowed")).isEqualTo(false);

@@ -9,8 +9,11 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -59,6 +62,25 @@ class MainJobIT {
       assertThat(fleet.runSuccessfully("doctor", "--data", "phone"))
           .contains("crew: 104 messages, caught up");
     }
+  }
+
+  @Test
+  void releaseHasEachFileThatItsDocumentationLinksTo(@TempDir Path directory) throws Exception {
+    extractRelease(directory);
+    Path root = directory.resolve("install dir");
+    List<Path> targets = new ArrayList<>();
+    try (Stream<Path> pages = Files.list(root.resolve("docs"))) {
+      for (Path page :
+          Stream.concat(Stream.of(root.resolve("README.md")), pages.filter(Files::isRegularFile))
+              .toList()) {
+        Pattern.compile("]\\(([^):#]+)[)#]")
+            .matcher(Files.readString(page))
+            .results()
+            .forEach(link -> targets.add(page.resolveSibling(link.group(1))));
+      }
+    }
+
+    assertThat(targets).isNotEmpty().filteredOn(Files::notExists).isEmpty();
   }
 
   private static Path extractRelease(Path directory) throws IOException, InterruptedException {

@@ -1,6 +1,9 @@
 package io.balticrelay.node;
 
+import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.ConversationPosition;
+import io.balticrelay.protocol.message.MessageHeader;
+import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
 /** Selects a page of {@link BalticNode#readHistory}. Immutable. */
@@ -42,6 +45,19 @@ public final class HistoryQuery {
   public HistoryQuery withBefore(String position) {
     return new HistoryQuery(
         ConversationPosition.parse(position), limit, maxPayloadBytes, includesPreview);
+  }
+
+  /**
+   * Selects the messages before {@code time}. A message counts as later than all that its author
+   * had seen, whatever its timestamp.
+   */
+  public HistoryQuery withBeforeTime(Instant time) {
+    long millis = Math.max(0, Math.min(time.toEpochMilli(), MessageHeader.MAX_CLOCK));
+    return new HistoryQuery(
+        new ConversationPosition(millis, 0, new MemberId(0), 0, 0),
+        limit,
+        maxPayloadBytes,
+        includesPreview);
   }
 
   /** Limits the number of messages. */

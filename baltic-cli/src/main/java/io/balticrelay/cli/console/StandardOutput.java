@@ -3,6 +3,9 @@ package io.balticrelay.cli.console;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.Pipe;
+import java.util.Objects;
 import java.util.Set;
 
 /** Decides whether a failed write to standard output fails the command. */
@@ -15,7 +18,17 @@ public final class StandardOutput {
 
   /** Returns whether {@code failure} reports that the reader has closed the pipe. */
   public static boolean isBrokenPipe(IOException failure) {
-    return "Broken pipe".equals(failure.getMessage());
+    // The message is the C library's, in the user's language, so a second failure supplies it.
+    try {
+      Pipe pipe = Pipe.open();
+      pipe.source().close();
+      try (Pipe.SinkChannel sink = pipe.sink()) {
+        sink.write(ByteBuffer.allocate(1));
+      }
+      return false;
+    } catch (IOException e) {
+      return Objects.equals(e.getMessage(), failure.getMessage());
+    }
   }
 
   /** Throws if the command with these {@code arguments} has lost output that is still needed. */

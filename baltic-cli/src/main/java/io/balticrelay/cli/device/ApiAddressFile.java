@@ -32,7 +32,6 @@ final class ApiAddressFile implements Closeable {
    */
   private static final int FILE_BYTES = 64;
 
-  private static final int MIN_EPHEMERAL_PORT = 32_768;
   private static final int MAX_PORT = 65_535;
 
   private static final int RETRY_INTERVAL_SECONDS = 2;
@@ -127,12 +126,12 @@ final class ApiAddressFile implements Closeable {
     }
   }
 
-  /** Returns the last run's port, or 0 if that is one which operators assign. */
-  static int readEphemeralPort(Path dataDirectory) throws IOException {
+  /** Returns the last run's port, or 0 if the file is damaged. */
+  static int readLastPort(Path dataDirectory) throws IOException {
     String address = Files.readString(getPath(dataDirectory)).strip();
     String digits = address.substring(address.lastIndexOf(':') + 1);
-    int port = digits.matches("[0-9]{5}") ? Integer.parseInt(digits) : 0;
-    return port >= MIN_EPHEMERAL_PORT && port <= MAX_PORT ? port : 0;
+    int port = digits.matches("[0-9]{1,5}") ? Integer.parseInt(digits) : 0;
+    return port <= MAX_PORT ? port : 0;
   }
 
   private static Path getPath(Path dataDirectory) {

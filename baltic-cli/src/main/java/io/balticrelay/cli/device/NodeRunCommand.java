@@ -187,7 +187,7 @@ public final class NodeRunCommand implements Callable<Integer> {
       return ApiServer.start(node, address, token);
     }
     try {
-      int port = ApiAddressFile.readEphemeralPort(data.directory);
+      int port = ApiAddressFile.readLastPort(data.directory);
       return ApiServer.start(node, Addresses.parse(DEFAULT_HTTP_HOST + ":" + port), token);
     } catch (IOException e) {
       return ApiServer.start(node, Addresses.parse(DEFAULT_HTTP_HOST + ":0"), token);

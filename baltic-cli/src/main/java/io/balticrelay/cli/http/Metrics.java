@@ -9,12 +9,10 @@ import io.balticrelay.protocol.channel.SyncState;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.membership.Membership;
 import io.balticrelay.protocol.port.Counter;
-import java.util.Arrays;
 import java.util.Locale;
-import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
-import java.util.stream.Collectors;
 
 /**
  * Formats a status in the Prometheus text format. The endpoint needs no token, so channels appear
@@ -22,12 +20,6 @@ import java.util.stream.Collectors;
  */
 final class Metrics {
   static final String CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8";
-
-  private static final Set<String> GAUGE_NAMES =
-      Arrays.stream(Counter.values())
-          .filter(Counter::isGauge)
-          .map(counter -> counter.name().toLowerCase(Locale.ROOT))
-          .collect(Collectors.toSet());
 
   private final StringBuilder text = new StringBuilder();
   private final NodeStatus status;
@@ -41,53 +33,95 @@ final class Metrics {
     metrics.addNodeMetrics();
     metrics.addStorageMetrics(status.storage());
     metrics.addChannelMetrics();
-    metrics.addGauge("unsent_response_bytes", unsentResponseBytes);
+    metrics.addGauge(
+        "unsent_response_bytes",
+        "Bytes of HTTP responses that wait for their clients",
+        unsentResponseBytes);
     status.counters().forEach(metrics::addProtocolMetric);
     return metrics.text.toString();
   }
 
   private void addNodeMetrics() {
     Runtime runtime = Runtime.getRuntime();
-    addType("build_info", "gauge");
+    addType("build_info", "The version, as a label", "gauge");
     addSample("build_info{version=\"" + Version.getVersion() + "\"}", 1);
-    addGauge("connected", status.state() == Membership.State.CONNECTED ? 1 : 0);
-    addGauge("metered", status.isMetered() ? 1 : 0);
-    addGauge("revoked", status.isRevoked() ? 1 : 0);
-    addGauge("links", status.links().size());
-    addGauge("pending_handshakes", status.pendingHandshakeCount());
-    addGauge("known_contacts", status.contacts().size());
-    addGauge("heap_used_bytes", runtime.totalMemory() - runtime.freeMemory());
+    addGauge(
+        "connected",
+        "1 if the node has a link",
+        status.state() == Membership.State.CONNECTED ? 1 : 0);
+    addGauge("metered", "1 if the network is metered", status.isMetered() ? 1 : 0);
+    addGauge("revoked", "1 if this device is revoked", status.isRevoked() ? 1 : 0);
+    addGauge("links", "Open links", status.links().size());
+    addGauge("pending_handshakes", "Handshakes in progress", status.pendingHandshakeCount());
+    addGauge("known_contacts", "Known contacts", status.contacts().size());
+    addGauge(
+        "heap_used_bytes",
+        "The used heap of the JVM",
+        runtime.totalMemory() - runtime.freeMemory());
   }
 
   private void addStorageMetrics(StorageStatus storage) {
-    addGauge("store_bytes", storage.storeBytes());
-    addGauge("store_growth_bytes_per_day", storage.growthBytesPerDay());
-    addGauge("disk_usable_bytes", storage.usableBytes());
+    addGauge("store_bytes", "The size of the store", storage.storeBytes());
+    addGauge(
+        "store_growth_bytes_per_day",
+        "The recent growth of the store",
+        storage.growthBytesPerDay());
+    addGauge("disk_usable_bytes", "Free space for the store", storage.usableBytes());
     Long daysUntilFull = storage.getDaysUntilFull();
     if (daysUntilFull != null) {
-      addGauge("disk_days_until_full", daysUntilFull);
+      addGauge(
+          "disk_time_until_full_seconds",
+          "Whole days until the disk is full, in seconds",
+          TimeUnit.DAYS.toSeconds(daysUntilFull));
     }
-    addCounter("store_io_failures", storage.failureCount());
+    addCounter("store_io_failures", "Failed reads, writes and syncs", storage.failureCount());
   }
 
   private void addChannelMetrics() {
     addChannelGauge(
-        "channel_messages", ChannelProgress::messageCount, channel -> !channel.isLogUnreadable());
-    addChannelGauge("channel_missing_messages", ChannelProgress::missingCount);
-    addChannelGauge("channel_expired_offers", ChannelProgress::expiredOfferCount);
-    addChannelGauge("channel_held_messages", ChannelProgress::heldCount);
-    addChannelGauge("channel_unsaved_posts", ChannelProgress::unsavedCount);
+        "channel_messages",
+        "Messages in the log",
+        ChannelProgress::messageCount,
+        channel -> !channel.isLogUnreadable());
+    addChannelGauge(
+        "channel_missing_messages",
+        "Messages that are known to be missing",
+        ChannelProgress::missingCount);
+    addChannelGauge(
+        "channel_expired_offers",
+        "Announced feeds that never arrived",
+        ChannelProgress::expiredOfferCount);
+    addChannelGauge(
+        "channel_held_messages",
+        "Messages that wait for a predecessor or a key",
+        ChannelProgress::heldCount);
+    addChannelGauge(
+        "channel_unsaved_posts", "Own posts that are not yet saved", ChannelProgress::unsavedCount);
     status
         .unfollowedUnsavedCounts()
         .forEach(
             (id, count) -> addSample("channel_unsaved_posts{channel_id=\"" + id + "\"}", count));
-    addGauge("uncounted_channels", status.uncountedChannels().size());
-    addChannelGauge("channel_caught_up", channel -> channel.isCaughtUp() ? 1 : 0);
-    addChannelGauge("channel_behind", channel -> channel.syncState() == SyncState.BEHIND ? 1 : 0);
+    addGauge(
+        "uncounted_channels",
+        "Channels whose unsaved posts are unknown",
+        status.uncountedChannels().size());
     addChannelGauge(
-        "channel_paused", channel -> channel.priority() == FetchPriority.PAUSED ? 1 : 0);
-    addChannelGauge("channel_eager_peers", channel -> channel.eagerPeers().size());
-    addType("channel_unreadable", "gauge");
+        "channel_caught_up",
+        "1 if the channel is current",
+        channel -> channel.isCaughtUp() ? 1 : 0);
+    addChannelGauge(
+        "channel_behind",
+        "1 if the channel lacks a known backlog",
+        channel -> channel.syncState() == SyncState.BEHIND ? 1 : 0);
+    addChannelGauge(
+        "channel_paused",
+        "1 if the channel is paused",
+        channel -> channel.priority() == FetchPriority.PAUSED ? 1 : 0);
+    addChannelGauge(
+        "channel_eager_peers",
+        "Peers in the broadcast tree",
+        channel -> channel.eagerPeers().size());
+    addType("channel_unreadable", "1 if this device cannot read the channel", "gauge");
     status.channels().forEach(this::addAccessSample);
   }
 
@@ -102,30 +136,34 @@ final class Metrics {
   }
 
   private void addProtocolMetric(String name, long value) {
-    if (GAUGE_NAMES.contains(name)) {
-      addGauge(name, value);
+    Counter counter = Counter.valueOf(name.toUpperCase(Locale.ROOT));
+    if (counter.isGauge()) {
+      addGauge(name, counter.getDescription(), value);
     } else {
-      addCounter(name, value);
+      addCounter(name, counter.getDescription(), value);
     }
   }
 
-  private void addCounter(String name, long value) {
-    addType(name + "_total", "counter");
+  private void addCounter(String name, String help, long value) {
+    addType(name + "_total", help, "counter");
     addSample(name + "_total", value);
   }
 
-  private void addGauge(String name, long value) {
-    addType(name, "gauge");
+  private void addGauge(String name, String help, long value) {
+    addType(name, help, "gauge");
     addSample(name, value);
   }
 
-  private void addChannelGauge(String name, ToLongFunction<ChannelProgress> gauge) {
-    addChannelGauge(name, gauge, channel -> true);
+  private void addChannelGauge(String name, String help, ToLongFunction<ChannelProgress> gauge) {
+    addChannelGauge(name, help, gauge, channel -> true);
   }
 
   private void addChannelGauge(
-      String name, ToLongFunction<ChannelProgress> gauge, Predicate<ChannelProgress> hasValue) {
-    addType(name, "gauge");
+      String name,
+      String help,
+      ToLongFunction<ChannelProgress> gauge,
+      Predicate<ChannelProgress> hasValue) {
+    addType(name, help, "gauge");
     status
         .channels()
         .forEach(
@@ -138,7 +176,8 @@ final class Metrics {
             });
   }
 
-  private void addType(String name, String type) {
+  private void addType(String name, String help, String type) {
+    text.append("# HELP baltic_").append(name).append(' ').append(help).append(".\n");
     text.append("# TYPE baltic_").append(name).append(' ').append(type).append('\n');
   }
 

@@ -6,6 +6,7 @@ import io.balticrelay.node.HistoryQuery;
 import io.balticrelay.node.MessageId;
 import io.balticrelay.node.Subscription;
 import io.balticrelay.protocol.identity.MemberId;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -51,7 +52,7 @@ final class ReadRoutes {
         "POST", "/v1/messages/release?author", (exchange, path) -> releaseMessages(exchange));
     router.addRoute(
         "GET",
-        "/v1/channels/{channel}/history?before&limit&preview",
+        "/v1/channels/{channel}/history?before&before_time&limit&preview",
         (exchange, path) -> sendHistory(exchange, path.get(0)));
   }
 
@@ -129,6 +130,9 @@ final class ReadRoutes {
     String before = exchange.getParameter("before");
     if (before != null) {
       query = query.withBefore(before);
+    } else if (exchange.getParameter("before_time") != null) {
+      long millis = exchange.getLongParameter("before_time", 0, Long.MAX_VALUE);
+      query = query.withBeforeTime(Instant.ofEpochMilli(millis));
     }
     if (exchange.getBooleanParameter("preview", false)) {
       query = query.withPreview();

@@ -13,6 +13,7 @@ export const ACCESS_TEXTS = {
   no_roster: { label: "no roster yet", detail: "No roster has arrived. Check the name, and stay online until a member is online too." },
 };
 
+const MIN_ID_LENGTH = 6;
 const PRIVATE_NAME = /^private:[0-9a-f]{48}:(.+)$/s;
 
 export const isPrivateChannel = (name) => PRIVATE_NAME.test(name);
@@ -22,8 +23,20 @@ export const getChannelLabel = (name) => name.replace(PRIVATE_NAME, "$1");
 
 /** Returns a channel's label and, if it is private, a badge that no name can imitate. */
 export function createChannelLabel(name) {
-  const badge = isPrivateChannel(name) ? [" ", createElement("span", { className: "private-badge" }, "(private)")] : [];
+  const privateId = createElement("span", { className: "identifier private-id", title: name });
+  const badge = isPrivateChannel(name) ? [" ", createElement("span", { className: "private-badge" }, "(private)"), privateId] : [];
   return createElement("span", {}, createElement("bdi", {}, getChannelLabel(name)), ...badge);
+}
+
+/** Adds to each private label that several of names share the part of its id that tells them apart. */
+export function showPrivateIds(names) {
+  for (const element of document.querySelectorAll(".private-id")) {
+    const name = element.title;
+    const others = names.filter((other) => other !== name && isPrivateChannel(other) && getChannelLabel(other) === getChannelLabel(name));
+    const indexes = others.map((other) => [...name].findIndex((character, index) => character !== other[index]));
+    const part = others.length === 0 ? "" : ` ${name.slice(Math.min(...indexes), Math.max(...indexes) + MIN_ID_LENGTH).split(":")[0]}`;
+    setText(element, part);
+  }
 }
 
 export const getElement = (id) => document.getElementById(id);

@@ -27,7 +27,8 @@ let view = null;
 /**
  * The selected channel, and what is loaded of it. Messages are newest first, and the newest unsaved posts oldest first.
  * A live view has the newest page and stays at its end. Any other view keeps the messages that are being read, and changes
- * only while it is incomplete or scrolled to its end. It is detached if too many newer messages have arrived to list them.
+ * only while it is incomplete or scrolled to its end. It is detached if too many newer messages have arrived to list them,
+ * or if it ends at the time beforeMs.
  */
 function createView(channel) {
   showDraft(channel);
@@ -35,15 +36,16 @@ function createView(channel) {
   return {
     channel, messages: [], posts: [], unsavedCount: 0, statesById: new Map(), next: null, isComplete: false, isLive: true, version: "",
     reloadTimeMs: 0, requestedCount: PAGE_SIZE, unreachedId: null, storedCount: 0, isRefreshing: false, lastUpdate: Promise.resolve(),
+    beforeMs: null,
   };
 }
 
 /** No reload reaches the messages of a detached view, so it cannot tell which of its gaps and previews remain. */
-const isDetached = ({ unreachedId }) => unreachedId !== null;
+const isDetached = ({ unreachedId, beforeMs }) => unreachedId !== null || beforeMs !== null;
 
 export const getSelectedChannel = () => view.channel;
 
-/** Only the user's own event may replace a selected channel, never the continuation of a request. */
+/** A continuation of a request may call this only while the user is not writing. */
 export function selectChannel(channel) {
   storeValue(`channel:${nodeStatus.id}`, channel);
   view = createView(channel);
@@ -142,6 +144,9 @@ function describeChannelProblem(status) {
   if (status === null) {
     return "";
   }
+  if (view.beforeMs !== null) {
+    return `These messages are from before ${new Date(view.beforeMs).toLocaleString()}.`;
+  }
   if (isDetached(view)) {
     return "Too many newer messages have arrived to list them here. Go back to the live messages, and page back from there.";
   }
@@ -194,8 +199,8 @@ function findOldestVisibleId(target) {
 }
 
 /**
- * Returns the messages that precede the position before, or the newest ones if that is null: messageCount of them, and up to
- * MAX_PAGE_SIZE more until requiredId is among them.
+ * Returns the messages that precede before, a position or a time, or the newest ones if that is null: messageCount of them, and
+ * up to MAX_PAGE_SIZE more until requiredId is among them.
  */
 async function fetchHistory(channel, before, messageCount, requiredId = null) {
   const history = { messages: [], next: before, isComplete: true };
@@ -205,7 +210,8 @@ async function fetchHistory(channel, before, messageCount, requiredId = null) {
     return shortfall > 0 || hasRequired ? shortfall : Math.min(PAGE_SIZE, shortfall + MAX_PAGE_SIZE);
   };
   do {
-    const query = history.next === null ? "" : `&before=${encodeURIComponent(history.next)}`;
+    const parameter = typeof history.next === "number" ? "before_time" : "before";
+    const query = history.next === null ? "" : `&${parameter}=${encodeURIComponent(history.next)}`;
     const path = `${getChannelPath(channel)}/history?limit=${Math.min(MAX_PAGE_SIZE, getMissingCount())}&preview=true${query}`;
     const page = await callApi("GET", path, { timeoutMs: PAGE_TIMEOUT_MS });
     history.messages.push(...page.messages);
@@ -246,7 +252,10 @@ function queueUpdate(update) {
 /** Returns the fields of target that a new read of its history changes. */
 async function reloadHistory(target) {
   if (target.isLive) {
-    return { ...(await fetchHistory(target.channel, null, PAGE_SIZE)), requestedCount: PAGE_SIZE, unreachedId: null };
+    return { ...(await fetchHistory(target.channel, null, PAGE_SIZE)), requestedCount: PAGE_SIZE, unreachedId: null, beforeMs: null };
+  }
+  if (target.beforeMs !== null) {
+    return {};
   }
   const anchorId = findOldestVisibleId(target);
   // The history can lack a previewed message until it is stored.
@@ -351,6 +360,17 @@ async function showOlderMessages(target) {
   await fetchStates(target, false);
 }
 
+/** Replaces the list with the page that ends at timeMs. */
+async function showMessagesBefore(target, timeMs) {
+  const history = await fetchHistory(target.channel, timeMs, PAGE_SIZE);
+  Object.assign(target, history, { isLive: false, beforeMs: timeMs });
+  if (target === view) {
+    renderMessages();
+    list.scrollTop = list.scrollHeight;
+  }
+  await fetchStates(target, false);
+}
+
 function setLive(isLive) {
   if (view.isLive !== isLive) {
     Object.assign(view, { isLive, version: "" });
@@ -381,4 +401,8 @@ getElement("attach-file").onchange = createHandler(async ({ target }) => {
   }
 });
 getElement("older-button").onclick = createHandler(() => queueUpdate(showOlderMessages));
+getElement("before-time").onchange = createHandler(({ target: input }) => {
+  const timeMs = new Date(input.value).getTime();
+  return timeMs >= 0 && view.channel !== null && queueUpdate((target) => showMessagesBefore(target, timeMs));
+});
 getElement("newest-button").onclick = createHandler(() => setLive(true));

@@ -2,11 +2,12 @@
 
 import {
   ACCESS_TEXTS, callApi, createChannelLabel, createElement, createHandler, createIdentifier, getChannelPath, getElement, renderList, setText,
-  showNotice, storeValue,
+  showNotice, showPrivateIds, storeValue,
 } from "./dashboard-common.js";
 import { applyStatus, getSelectedChannel, refreshMessages, selectChannel } from "./dashboard-messages.js";
 
 const STATUS_INTERVAL_MS = 500;
+const CONFIRMATION_TIMEOUT_MS = 5000;
 
 let nodeStatus = null;
 /** An error is outdated once the node's state, or the access to a channel, has changed. */
@@ -30,9 +31,21 @@ function createChannelRow(name) {
     "",
     "",
     "",
-    // The second click of a double click may land on the row that has moved up.
-    createButton("Unfollow", (event) => event.detail > 1 || callApi("DELETE", getChannelPath(name))),
+    createButton("Unfollow", (event) => confirmUnfollow(name, event)),
   );
+}
+
+/** Unfollows at the second of two separate clicks. A double click confirms nothing. */
+async function confirmUnfollow(name, { target: button, detail: clickCount }) {
+  if (clickCount > 1) {
+    return;
+  }
+  if (button.textContent === "Unfollow") {
+    setText(button, "Confirm");
+    setTimeout(() => setText(button, "Unfollow"), CONFIRMATION_TIMEOUT_MS);
+  } else {
+    await callApi("DELETE", getChannelPath(name));
+  }
 }
 
 const formatMebibytes = (byteCount) => (byteCount / 2 ** 20).toLocaleString(undefined, { maximumFractionDigits: 1 });
@@ -92,6 +105,7 @@ function renderStatus() {
   setText(getElement("toggle-online"), state === "offline" ? "Connect" : "Disconnect");
   renderList(getElement("channels"), Object.keys(channels), (name) => name, createChannelRow, updateChannelRow);
   renderList(getElement("links"), nodeStatus.links, (link) => link.peer + link.broker, createLinkRow, updateLinkRow);
+  showPrivateIds(Object.keys(channels));
   renderTree();
 }
 
@@ -175,10 +189,16 @@ getElement("follow-form").onsubmit = createHandler(async () => {
   const priority = getElement("follow-priority").value;
   const limit = getElement("follow-limit").value;
   const query = new URLSearchParams({ ...(priority && { priority }), ...(limit && { max_bytes: limit * 2 ** 20 }) });
+  const previousChannel = getSelectedChannel();
   selectChannel(channel);
   getElement("follow-form").reset();
   await callApi("PUT", `${getChannelPath(channel)}${priority || limit ? `?${query}` : ""}`).catch((error) => {
     getElement("follow-name").value ||= channel;
+    // A text that the user has begun meanwhile must not move to another channel.
+    const input = getElement("post-text");
+    if (error.isRefusal && previousChannel !== null && getSelectedChannel() === channel && input.value === "" && document.activeElement !== input) {
+      selectChannel(previousChannel);
+    }
     throw error;
   });
 });

@@ -15,7 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** The address file is no condition for a start. */
 class ApiAddressFileTest {
   private static final InetSocketAddress ADDRESS =
-      new InetSocketAddress(InetAddress.getLoopbackAddress(), 40_000);
+      new InetSocketAddress(InetAddress.getLoopbackAddress(), 8_080);
 
   @TempDir Path dataDirectory;
 
@@ -27,7 +27,7 @@ class ApiAddressFileTest {
 
       assertThat(file.tryPublish()).isNull();
 
-      assertThat(ApiAddressFile.readEphemeralPort(dataDirectory)).isEqualTo(40_000);
+      assertThat(ApiAddressFile.readLastPort(dataDirectory)).isEqualTo(8_080);
     }
   }
 

@@ -622,10 +622,27 @@ class ApiServerTest {
         .allMatch(
             line ->
                 line.matches(
-                    "# TYPE \\w+ (gauge|counter)|baltic_build_info\\{version=\"[\\w.-]+\"} 1"
+                    "# HELP \\w+ [\\w ,'-]+\\.|# TYPE \\w+ (gauge|counter)"
+                        + "|baltic_build_info\\{version=\"[\\w.-]+\"} 1"
                         + "|\\w+(\\{channel_id=\"\\w{16}\"(,access=\"readable\")?})? \\d+"));
     assertThat(client.sendRequest("DELETE", "/v1/channels/a%22%2F+%C4%AB").statusCode())
         .isEqualTo(200);
+  }
+
+  @Test
+  void describesEachMetric() {
+    List<String> lines = client.sendRequest("GET", "/metrics").body().lines().toList();
+
+    assertThat(listMetricNames(lines, "# HELP "))
+        .contains("baltic_links", "baltic_offers_sent_total")
+        .isEqualTo(listMetricNames(lines, "# TYPE "));
+  }
+
+  private static List<String> listMetricNames(List<String> lines, String prefix) {
+    return lines.stream()
+        .filter(line -> line.startsWith(prefix))
+        .map(line -> line.split(" ", -1)[2])
+        .toList();
   }
 
   @Test

@@ -12,7 +12,6 @@ import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -25,8 +24,8 @@ final class LiveViewServer implements AutoCloseable {
           "demo.js", "text/javascript; charset=utf-8",
           "demo.css", "text/css; charset=utf-8");
 
-  /** How long the server outlives the verdict for a page that has not fetched it. */
-  private static final long VERDICT_TIMEOUT_SECONDS = 3;
+  /** How long the server outlives the verdict. A page in the background polls once a second. */
+  private static final long VERDICT_LINGER_SECONDS = 3;
 
   record Verdict(boolean passed, String text) {}
 
@@ -36,7 +35,6 @@ final class LiveViewServer implements AutoCloseable {
 
   private final FleetView view;
   private final Narrator narrator;
-  private final CountDownLatch verdictFetched = new CountDownLatch(1);
   private final HttpServer server;
   private volatile boolean hasViewer;
   private volatile @Nullable Verdict verdict;
@@ -57,11 +55,11 @@ final class LiveViewServer implements AutoCloseable {
     return "http://127.0.0.1:" + server.getAddress().getPort() + "/";
   }
 
-  /** Shows {@code result}, and waits briefly until an open page has fetched it. */
+  /** Shows {@code result}, and waits until every open page can have fetched it. */
   void publishVerdict(Verdict result) throws InterruptedException {
     verdict = result;
     if (hasViewer) {
-      verdictFetched.await(VERDICT_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+      TimeUnit.SECONDS.sleep(VERDICT_LINGER_SECONDS);
     }
   }
 
@@ -76,10 +74,6 @@ final class LiveViewServer implements AutoCloseable {
         hasViewer = true;
         State state = new State(view.takeSnapshot(), narrator.getLines(), verdict);
         sendBody(exchange, "application/json", MAPPER.writeValueAsBytes(state));
-        if (state.verdict() != null) {
-          exchange.getResponseBody().flush();
-          verdictFetched.countDown();
-        }
       } else if (name.equals("favicon.ico")) {
         exchange.sendResponseHeaders(HttpURLConnection.HTTP_NO_CONTENT, -1);
       } else if (contentType != null) {
