@@ -252,6 +252,7 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [Slow callbacks used up the threads](bugs/clients/slow-callbacks-exhaust-threads.md)
 - [One slow follower delayed a digest for all](bugs/clients/slow-peer-delays-digest.md)
 - [A page of large messages never loads](bugs/clients/slow-tunnel-history-never-loads.md)
+- [Small faults of the release, the dashboard and the metrics](bugs/clients/small-faults-of-the-release.md)
 - [A timed-out stage skipped a batch](bugs/clients/stage-timeout-skips-messages.md)
 - [A stale lock hangs the launcher](bugs/clients/stale-launcher-lock.md)
 - [Stalled clients shorten other clients' pages](bugs/clients/stalled-readers-shrink-pages.md)
