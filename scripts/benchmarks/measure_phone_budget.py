@@ -93,7 +93,7 @@ def measure_storage(laptops: list[Node], phone: Node, limit_bytes: int, turnover
 def measure_traffic(laptops: list[Node], phone: Node, session_count: int, session_s: int) -> None:
     """Each session syncs, reads the newest page of each busy channel, posts once and stays online."""
     for channel in BUSY_CHANNELS:
-        phone.call_api("PUT", f"/v1/channels/{channel}?priority=on-demand")
+        phone.call_api("PUT", f"/v1/channels/{channel}?priority=on-demand&max_bytes=160000000")
         post_lines(laptops[0], channel, BATCH_MESSAGE_COUNT)
     is_finished = threading.Event()
 

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import io.balticrelay.protocol.channel.FetchPriority;
+import io.balticrelay.protocol.membership.MembershipConfig.Reachability;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -126,6 +127,71 @@ class ChannelBudgetTest {
     assertThat(
             awaitResult(phone.readHistory(CHANNEL, HistoryQuery.NEWEST.withPreview())).isComplete())
         .isFalse();
+  }
+
+  /** The recipe of docs/android.md. */
+  @Test
+  void phoneSyncsCrewPagesBusyChannelAndFetchesItOnWifi() throws IOException {
+    String crew = TestDeployment.CHANNEL;
+    awaitResult(author.followChannel(crew));
+    awaitResult(author.postMessage(crew, encodeText("shift")).saved());
+    List<MessageId> ids = postMessages(300, 1_000);
+    BalticNode phone =
+        deployment.startNode(
+            deployment.createBuilder("phone").addContact(contact).setOffline(true));
+
+    awaitResult(phone.followChannel(crew, ChannelOptions.DEFAULT));
+    awaitResult(
+        phone.followChannel(
+            CHANNEL,
+            ChannelOptions.DEFAULT
+                .withPriority(FetchPriority.ON_DEMAND)
+                .withMaxBytes(160_000_000)));
+    assertThat(awaitResult(phone.syncChannels(Duration.ofSeconds(25))).isComplete()).isTrue();
+    History page = awaitResult(phone.readHistory(CHANNEL, HistoryQuery.NEWEST.withPreview()));
+    awaitResult(phone.disconnect());
+
+    assertThat(page.isComplete()).isTrue();
+    assertThat(page.messages()).extracting(Message::id).isEqualTo(ids.subList(0, 50));
+    assertThat(awaitResult(phone.readHistory(crew, HistoryQuery.NEWEST)).messages()).hasSize(1);
+    assertThat(getProgress(phone).messageCount()).isZero();
+    assertThat(awaitResult(phone.getStatus()).traffic().receivedBytes()).isLessThan(300_000);
+
+    awaitResult(
+        phone.followChannel(CHANNEL, ChannelOptions.DEFAULT.withPriority(FetchPriority.NORMAL)));
+    assertThat(awaitResult(phone.syncChannels(TIMEOUT)).isComplete()).isTrue();
+    assertThat(getProgress(phone).messageCount()).isEqualTo(ids.size());
+    assertThat(getProgress(phone).budget().maxBytes()).isEqualTo(160_000_000);
+  }
+
+  @Test
+  void postStaysStoredAmongLimitedDevices(@TempDir Path directory) throws IOException {
+    try (TestDeployment limited = new TestDeployment(directory)) {
+      BalticNode poster =
+          limited.startNode(
+              limited
+                  .createBuilder("poster")
+                  .setReachability(Reachability.PUBLIC)
+                  .addChannel(CHANNEL));
+      InetSocketAddress address = awaitResult(poster.getStatus()).addresses().get(0);
+      ChannelOptions options = ChannelOptions.DEFAULT.withMaxBytes(ChannelOptions.MIN_MAX_BYTES);
+      List<BalticNode> caches = new ArrayList<>();
+      while (caches.size() < 3) {
+        caches.add(
+            limited.startNode(
+                limited
+                    .createBuilder("cache" + caches.size())
+                    .addContact(address)
+                    .addChannel(CHANNEL, options)));
+      }
+      waitUntil(() -> getProgress(poster).budget().limitedPeerCount() == caches.size());
+
+      poster.postMessage(CHANNEL, encodeText("unsaved"));
+      waitUntil(() -> caches.stream().allMatch(cache -> getProgress(cache).messageCount() == 1));
+
+      assertThat(awaitResult(poster.syncChannels(Duration.ofSeconds(2))).unsavedCount())
+          .isEqualTo(1);
+    }
   }
 
   @Test

@@ -68,6 +68,19 @@ class DoctorChecksTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"1, 2, true", "1, 1, false", "0, 4, false"})
+  void explainsUnsavedPostsAmongLimitedPeers(
+      int unsavedCount, int limitedPeerCount, boolean isWarningExpected) {
+    String status =
+        String.format(
+            "{\"channels\":{\"crew\":{\"unsavedCount\":%d,\"limitedPeerCount\":%d,\"lazyPeers\":%s}}}",
+            unsavedCount, limitedPeerCount, Collections.nCopies(4, "\"peer\""));
+
+    assertThat(describeProblems(StatusChecks.checkStatus(parseJson(status))).contains("limited"))
+        .isEqualTo(isWarningExpected);
+  }
+
+  @ParameterizedTest
   @CsvSource({"1, true", "2, false"})
   void warnsAboutLostOwnPostsUntilTheyReturn(int endedCount, boolean isWarningExpected) {
     String status =
