@@ -141,6 +141,20 @@ class FetchSchedulingTest {
   }
 
   @Test
+  void usesSourceAgainAfterItsTimedOutResponseHasArrived() {
+    storeHistory(CHANNEL, 10, 1_000);
+    linkSlowly(phone);
+    laptops.forEach(laptop -> laptop.findLink(phone).bulkBytesPerMilli = 20);
+    FakeLink fastLink = laptops.get(0).findLink(phone);
+    fastLink.bulkBytesPerMilli = 2_000;
+    fastLink.stallBulkLane(25_000);
+
+    fleet.advanceTime(35_000);
+
+    assertThat(phone.getLog().getMessageCount()).isEqualTo(10_000);
+  }
+
+  @Test
   void fetchesNothingOfPausedChannelUntilItResumes() {
     storeHistory(CHANNEL, 3, 10);
     phone.service.setPriority(CHANNEL, FetchPriority.PAUSED);
