@@ -66,3 +66,45 @@ uplink is exempt. Requiring three losses did not help. Giving the probed capacit
 
 A source whose one frame needed over 10 s lost its offers, and another peer's pruned floor then ended the download. Bytes that have arrived
 now extend the timeout, at 16 kbit/s. A faulty peer can thus hold its offers for 128 s more for each frame; its claims are still released after 10 s.
+
+## The budget keeps its gain
+
+At each queue the budget fell to 1.75 round trips of the peak rate. Saturated sources and ranges of 128 KiB need about twice that, so a phone on 17 Mbit/s cycled every 2.5 s between
+an idle downlink and a queue of 180 ms. Phones behind a policer, which never see a queue, had no idle time at all. The budget now falls by a tenth for each latency with a queue, from what is
+in flight, and doubles in 16 latencies. The proxy is 45 cone phones of 8 to 48 Mbit/s that return to 150 devices, where the sources are also short.
+
+| Decrease; doubling | Idle downlink | Dropped | Queue p90, ms |
+| --- | --- | --- | --- |
+| To 1.75 round trips; 6 (before) | 27.7% | 0.7% | 91 |
+| 0.8; 10 | 27.3% | 0.7% | 84 |
+| 0.9, from 0.3 above the bytes in flight; 20 | 22.6% | 0.6% | 75 |
+| None | 23.6% | 1.8% | 126 |
+
+With 16, and a timed-out source that is used again after its late response, `morning` (600 devices, seed 32) went from an excess p50 / p90 of 6.8 / 36.5 s to 6.2 / 22.0 s. The idle time of cone phones
+under the budget fell from 5.5 to 2.5 s. That build also had other changes to the membership. `field` (seed 71) did not change: its slowest finished return has 28 s of headers and live messages.
+
+## The deadline
+
+All four violations of `morning`, seed 32, were a channel of 15 MB behind a `high` one of 118 MB, at about 10 Mbit/s. Always taking the smallest backlog first would
+use the few sources of the large channel for one that every peer has, so the order changes only when the forecast exceeds 40 s. Seed 32 went from 4 violations to 1. The one that remained in
+each of two runs was a symmetric phone without enough direct sources.
+
+## Superseded heads
+
+The endless evidence requests of `field` were heads that a peer had offered before a comparison or a presumption added a later one. Two heads of one peer look like a fork, and
+the 16 positions of a busy feed evicted the lower one as soon as it arrived. Each offer's head is now requested once. Previews and evidence cost the three weakest phones 8, 5 and 3 s in place of 23, 13 and 17.
+The rest is the renewal of moved heads every 10 s.
+
+## A saturated uplink
+
+Another program's upload keeps 2.4 s of queue on 1 Mbit/s, and the phone fetches 41 MB over 20 Mbit/s. Two seeds each, cone and symmetric.
+
+| The upload starts | Before, s | After, s |
+| --- | --- | --- |
+| Before the return | 59 to 70 | 50 to 59 |
+| 2 s into it | 90 to 121 | 46 to 54 |
+
+- The sources entered PROBE_RTT every 10 s, which was every fourth round, and it cost two and a half. Waiting for 20 rounds gained 9 of 55 s alone.
+- The budget kept the round trip from before the upload. It now follows a path that its own queue cannot explain. That is the second row's gain.
+- Adding the uplink's queue to the depth gained 1 to 2 s. A shorter average of the rate gained 2 s more and was not kept. A larger initial budget, a larger maximum and a larger start-up window gained nothing.
+- What remains is three round trips to join, five of slow start, and a reorder buffer of 8 MB, which allows about 13 Mbit/s here. A backlog above 45 MB still misses the 60 s.
