@@ -100,7 +100,7 @@ public final class Plumtree {
       context.incrementCounter(Counter.PUSH_OVERFLOWS);
       if (peer.isOpen()) {
         lazyQueue.addFeed(peer, gossip.end().author(), false);
-        dispatchTimer.scheduleWithin(ANNOUNCEMENT_DELAY_MILLIS);
+        scheduleAnnouncements();
       }
     }
   }
@@ -161,7 +161,7 @@ public final class Plumtree {
     for (ChannelPeer peer : channel.getPeers()) {
       if (isForked || !hasRange.test(peer)) {
         lazyQueue.addFeed(peer, author, true);
-        dispatchTimer.scheduleWithin(ANNOUNCEMENT_DELAY_MILLIS);
+        scheduleAnnouncements();
       } else {
         lazyQueue.removeFeed(peer, author);
       }
@@ -201,7 +201,7 @@ public final class Plumtree {
     if (undispatchedCount >= ANNOUNCEMENT_BATCH_COUNT
         || isForked
         || eagerPeers.getLinkCount() == 0) {
-      dispatchTimer.scheduleWithin(ANNOUNCEMENT_DELAY_MILLIS);
+      scheduleAnnouncements();
     }
   }
 
@@ -221,6 +221,10 @@ public final class Plumtree {
               channel.getFeedLength(head.author()), receiver.getOfferedSequence(head.author()));
       freshRanges.addSpan(head, knownSequence, context.getTimeMillis());
     }
+  }
+
+  private void scheduleAnnouncements() {
+    dispatchTimer.scheduleWithin(ANNOUNCEMENT_DELAY_MILLIS + context.getLoadDelayMillis());
   }
 
   /** The paper's dispatch. */
@@ -251,7 +255,7 @@ public final class Plumtree {
 
   private boolean sendAnnouncements(ChannelPeer peer, int hopCount) {
     if (peer.getLink().isLiveLaneFull()) {
-      dispatchTimer.scheduleWithin(ANNOUNCEMENT_DELAY_MILLIS);
+      scheduleAnnouncements();
       return false;
     }
     lazyQueue.sendAnnouncements(peer, hopCount);

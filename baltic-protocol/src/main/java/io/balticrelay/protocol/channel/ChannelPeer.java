@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 public final class ChannelPeer {
   private final Link link;
   private @Nullable StatusFrame status;
+  private long stateStartMillis;
   private boolean isCompared;
   private boolean hasReadFailed;
   private Consumer<Runnable> statementComparator = onCompared -> {};
@@ -46,8 +47,14 @@ public final class ChannelPeer {
     return status;
   }
 
-  public void setStatus(StatusFrame status) {
+  public void setStatus(StatusFrame status, long nowMillis) {
+    stateStartMillis = status.state() == getSyncState() ? stateStartMillis : nowMillis;
     this.status = status;
+  }
+
+  /** Returns since when the peer has reported its {@link #getSyncState}. */
+  public long getStateStartMillis() {
+    return stateStartMillis;
   }
 
   public SyncState getSyncState() {

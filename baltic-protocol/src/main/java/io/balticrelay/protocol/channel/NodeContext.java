@@ -51,6 +51,11 @@ public final class NodeContext extends PortContext {
     return overlay;
   }
 
+  /** Returns {@link Overlay#getLoadDelayMillis}. */
+  public int getLoadDelayMillis() {
+    return overlay.getLoadDelayMillis();
+  }
+
   /** Returns whether the application has asked to save data and energy. */
   public boolean isMetered() {
     return isMetered;

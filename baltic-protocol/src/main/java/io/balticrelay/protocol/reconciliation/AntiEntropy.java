@@ -91,7 +91,10 @@ public final class AntiEntropy implements ListingQueue.Host {
     statementTimer = context.createTimer(this::publishStatements);
     checkQueue = new RosterCheckQueue(channel, () -> {});
     statements.setCheckQueue(checkQueue::addTask);
-    statements.addListener(statement -> statementTimer.scheduleWithin(0));
+    statements.addListener(
+        statement ->
+            statementTimer.scheduleWithin(
+                statements.hasPrivateStatements() ? 0 : context.getLoadDelayMillis()));
     Arrays.fill(recentVectorHashes, channel.getLog().getVectorHash());
   }
 
@@ -165,13 +168,14 @@ public final class AntiEntropy implements ListingQueue.Host {
   }
 
   public void onStatements(ChannelPeer peer, SetStepFrame.Statements frame) {
+    getState(peer).chargeStatements(frame.step());
     getState(peer).statementExchange.onStep(frame.step());
   }
 
   public void onStatus(ChannelPeer peer, StatusFrame status) {
     PeerState state = getState(peer);
     StatusFrame previous = peer.getStatus();
-    peer.setStatus(status);
+    peer.setStatus(status, context.getTimeMillis());
     if (previous == null && !channel.isCaughtUp() && isRequesting(peer)) {
       presumeHeads(peer, listener.getOfferedHeads());
     }
@@ -278,7 +282,7 @@ public final class AntiEntropy implements ListingQueue.Host {
       heads =
           new Exchange<>(peer, vector, this::createHeadsFrame, items -> receiveHeads(peer, items));
       statementExchange =
-          new Exchange<>(peer, statements, SetStepFrame.Statements::new, this::addStatements);
+          new Exchange<>(peer, statements, this::createStatementsFrame, this::addStatements);
     }
 
     /** An on-demand peer needs only the heads of its own feed. */
@@ -297,6 +301,18 @@ public final class AntiEntropy implements ListingQueue.Host {
               step.endsTurn(),
               step.ranges(),
               ownHeads));
+    }
+
+    private SetStepFrame createStatementsFrame(ChannelId id, SetStep<Statement> step) {
+      chargeStatements(step);
+      return new SetStepFrame.Statements(id, step);
+    }
+
+    /** The first comparison of a link is free, since it lists what an absence has changed. */
+    void chargeStatements(SetStep<Statement> step) {
+      if (step.isRepeat()) {
+        statementPacer.recordStatements(step.items().size(), context.getTimeMillis());
+      }
     }
 
     void sendSteps() {
@@ -323,8 +339,7 @@ public final class AntiEntropy implements ListingQueue.Host {
     void compareStatementsIfAllowed() {
       if (needsStatementComparison
           && (statements.hasPrivateStatements()
-              || statementPacer.tryAcquire(
-                  statements.summarizeItems(0, -1).count(), context.getTimeMillis()))) {
+              || statementPacer.isComparisonAllowed(context.getTimeMillis()))) {
         needsStatementComparison = false;
         statementExchange.startComparison();
       }

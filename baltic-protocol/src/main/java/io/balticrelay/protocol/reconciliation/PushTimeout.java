@@ -41,7 +41,8 @@ final class PushTimeout {
     // On a congested access link, an early request would only add a second copy to the queue.
     return channel.getContext().getOverlay().getCongestionLevel() != CongestionLevel.NORMAL
         ? MAX_MILLIS
-        : Math.max((int) timeoutMillis, getTransmissionMillis());
+        : Math.max((int) timeoutMillis, getTransmissionMillis())
+            + channel.getContext().getLoadDelayMillis();
   }
 
   int getUrgentMillis() {

@@ -148,16 +148,22 @@ final class SyncStateMachine {
 
     if (incoming.origin() == IncomingRange.Origin.CATCH_UP
         && incoming.sender().isExpectingBacklog()
-        && (incoming.sender().getSyncState() == SyncState.BEHIND || !isRecent(incoming))) {
+        && (isLastinglyBehind(incoming.sender()) || !isRecent(incoming))) {
       seedDeadlineMillis = UNSET;
     }
+  }
+
+  /** A member that trails a busy channel is behind for moments, with evidence of live messages. */
+  private boolean isLastinglyBehind(ChannelPeer peer) {
+    return peer.getSyncState() == SyncState.BEHIND
+        && context.getTimeMillis() - peer.getStateStartMillis() >= MAX_LAG_MILLIS;
   }
 
   /** Members without a seed also fetch live messages from each other, which never end. */
   private boolean isRecent(IncomingRange incoming) {
     MessageHeader header = incoming.getRange().posts().get(0).header();
     long nowMillis = context.getScheduler().getWallTimeMillis();
-    return header != null && Math.abs(nowMillis - header.timestampMillis()) < MAX_LAG_MILLIS;
+    return header != null && Math.abs(nowMillis - header.timestampMillis()) < SEED_TIMEOUT_MILLIS;
   }
 
   /** Reports a closed {@code peer}, which alone had offered {@code messageCount} messages. */
@@ -329,10 +335,12 @@ final class SyncStateMachine {
     channel.setHasBacklog(
         hasEvidence
             || (isDue && verifiedSources.stream().anyMatch(missingFeeds::hasUnexpiredOffers)));
+    // Each change costs a status on every link, and an overloaded member has several a second.
+    boolean isTrailing = channel.isExpectingBacklog() && context.getLoadDelayMillis() > 0;
     boolean isExpectingBacklog =
         isFetching()
             && channel.isFetchEnabled()
-            && (isDue || !HolderScopes.isSearchComplete(channel));
+            && (isDue || isTrailing || !HolderScopes.isSearchComplete(channel));
     if (state != previous
         || isExpectingBacklog != channel.isExpectingBacklog()
         || historyStartMillis != channel.getHistoryStartMillis()) {

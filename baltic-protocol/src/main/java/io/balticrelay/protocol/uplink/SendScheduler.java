@@ -238,14 +238,18 @@ public final class SendScheduler {
       }
       Entry first = queue.entries.peek();
       long delayMillis = first == null ? 0 : context.getTimeMillis() - first.queuedMillis();
-      if (first == null || isStalled || delayMillis >= TIMEOUT_MILLIS || !peer.isOpen()) {
+      if (first == null
+          || isStalled
+          || delayMillis >= TIMEOUT_MILLIS + context.getLoadDelayMillis()
+          || !peer.isOpen()) {
         removeQueue(peer);
       } else {
         isWaitingForCredit |= peer.getLink().isLiveLaneWritable();
       }
       maxDelayMillis = Math.max(maxDelayMillis, delayMillis);
     }
-    if (maxDelayMillis + getUplink().queueMillis() > TARGET_DELAY_MILLIS) {
+    if (maxDelayMillis + getUplink().queueMillis()
+        > TARGET_DELAY_MILLIS + context.getLoadDelayMillis()) {
       shedChildren();
     }
     closeShedLinks();
@@ -255,7 +259,8 @@ public final class SendScheduler {
   }
 
   private boolean isStalled(ChannelPeer peer) {
-    return peer.getLink().measureLiveQueueMillis(context.getTimeMillis()) >= STALL_TIMEOUT_MILLIS
+    return peer.getLink().measureLiveQueueMillis(context.getTimeMillis())
+            >= STALL_TIMEOUT_MILLIS + context.getLoadDelayMillis()
         || peer.getLink().getNeighbor().isSuspected();
   }
 

@@ -78,6 +78,55 @@ class ProcessorShortageTest {
     }
   }
 
+  /** Most statements change between two comparisons, so each lists nearly all of them. */
+  @Test
+  void comparisonsOfManyChangedStatementsKeepToTheirRate() {
+    Scenario scenario = new Scenario("many statements", 1, 60);
+    scenario.addLaptop(NatType.PUBLIC, CREW, "other");
+    List<Integer> laptops = addLaptops(scenario, 60, CREW, "other");
+    scenario.addPosts(0, 60, 10, laptops, CREW);
+    scenario.addPosts(0.001, 60, 10, laptops, "other");
+
+    try (Simulation simulation = createSimulation(scenario)) {
+      runUntil(simulation, 30);
+      long[] listedCount = new long[1];
+      simulation.setInterceptor(
+          (sender, receiver, frame) -> {
+            if (sender == 5 && frame instanceof SetStepFrame.Statements statements) {
+              listedCount[0] += statements.step().items().size();
+            }
+            return 0;
+          });
+      runUntil(simulation, 60);
+
+      assertThat(listedCount[0] / 30.0 / Simulations.getLinkedDevices(simulation, 5).size())
+          .as("the statements per second on a link with two channels")
+          .isLessThan(4);
+    }
+  }
+
+  @Test
+  void sendsLargerBatchesDuringALastingShortage() {
+    Scenario scenario = new Scenario("lasting shortage", 1, 50);
+    scenario.addLaptop(NatType.PUBLIC, CREW);
+    List<Integer> laptops = addLaptops(scenario, 15, CREW);
+    scenario.addPosts(0, 45, 100, laptops, CREW);
+
+    try (Simulation simulation = createSimulation(scenario)) {
+      stallAllProcesses(simulation, 0, 10_000, new Random(1));
+      long[] frameCount = new long[1];
+      simulation.setInterceptor(
+          (sender, receiver, frame) -> {
+            frameCount[0]++;
+            return 0;
+          });
+      stallAllProcesses(simulation, 10_000, 45_000, new Random(2));
+
+      assertThat(frameCount[0] / 3_500.0).as("the frames for each post").isLessThan(10);
+      finishCleanly(simulation);
+    }
+  }
+
   /** The pause ends every claim, so that no member has a seed. */
   @Test
   void membersWithoutASeedBecomeCaughtUpUnderLiveTraffic() {
@@ -93,6 +142,23 @@ class ProcessorShortageTest {
       for (int laptop : laptops) {
         assertThat(getCrewStatus(simulation, laptop).isCaughtUp()).as("d%d", laptop).isTrue();
       }
+    }
+  }
+
+  /** All members trail the posts by seconds, and have evidence of live messages for moments. */
+  @Test
+  void membersThatTrailLiveMessagesBecomeCaughtUp() {
+    Scenario scenario = new Scenario("trailing", 1, 50);
+    scenario.addLaptop(NatType.PUBLIC, CREW);
+    List<Integer> laptops = addLaptops(scenario, 12, CREW);
+    scenario.addPosts(0, 50, 200, laptops, CREW);
+
+    try (Simulation simulation = createSimulation(scenario)) {
+      runUntil(simulation, 2);
+      simulation.setInterceptor((sender, receiver, frame) -> frame.getPayloadCount() > 0 ? 500 : 0);
+      simulation.getDevices().forEach(device -> device.stallProcess(3_000_000));
+
+      assertThat(Problems.describeViolations(simulation.finishRun())).isEmpty();
     }
   }
 
