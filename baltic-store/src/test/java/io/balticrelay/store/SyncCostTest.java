@@ -4,6 +4,7 @@ import static io.balticrelay.store.TestStore.CHANNEL;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.message.FeedPosition;
 import io.balticrelay.store.context.StoreLimits;
 import io.balticrelay.store.file.WriteAheadLog;
 import java.io.IOException;
@@ -99,6 +100,26 @@ class SyncCostTest {
 
     assertThat(readPaths).hasSizeLessThan(5);
     store.assertDelivered(messages);
+  }
+
+  @Test
+  void positionIsReadAtMostOnceInSeveralSeconds() {
+    List<TestMessage> messages = TestMessage.createChain(TestMessage.BOB, null, 1, 3, 1000);
+    FeedPosition position = messages.get(1).getPosition();
+    store.appendSingly(messages);
+    List<Path> readPaths = new ArrayList<>();
+    store.disk.isUnreadable = path -> !readPaths.add(path);
+
+    assertThat(store.getLog().contains(position)).isTrue();
+    assertThat(readPaths).isEmpty();
+
+    store.advanceTime(6);
+    readPaths.clear();
+    for (int index = 0; index < 10; index++) {
+      assertThat(store.getLog().contains(position)).isTrue();
+    }
+
+    assertThat(readPaths).hasSize(1);
   }
 
   @Test

@@ -257,7 +257,7 @@ public final class ChannelIndex {
   public synchronized @Nullable Chain findChain(FeedPosition head, RecordReader records)
       throws IOException {
     Feed feed = getFeed(head.author());
-    Branch branch = new FeedMatcher(feed, records).findAvailableBranch(head);
+    Branch branch = new FeedMatcher(feed, records).findAvailableBranch(head, false);
     return branch == null ? null : feed.getChain(branch, head.sequence());
   }
 

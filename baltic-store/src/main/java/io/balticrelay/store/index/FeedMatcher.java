@@ -169,12 +169,21 @@ public final class FeedMatcher {
         : Integer.valueOf(previous == null ? Placement.NO_BRANCH : previous.getIndex());
   }
 
-  /** Returns the branch on which {@code position} is available and readable, or null. */
-  public @Nullable Branch findAvailableBranch(FeedPosition position) throws IOException {
+  /**
+   * Returns the branch on which {@code position} is available and readable, or null.
+   *
+   * @param isVerified whether the log has just written or read that message. In a feed with one
+   *     branch, no other message can have replaced it, so the index suffices.
+   */
+  public @Nullable Branch findAvailableBranch(FeedPosition position, boolean isVerified)
+      throws IOException {
     long sequence = position.sequence();
     for (Branch branch : feed.getBranches()) {
       if (branch.isAvailable(sequence)
           && hasShortHash(branch, sequence, (int) (position.hashHigh() >>> Integer.SIZE))) {
+        if (isVerified && feed.getBranches().size() == 1) {
+          return branch;
+        }
         Hash hash = records.readHash(feed.getAuthor(), branch, sequence);
         if (hash != null && position.equals(new FeedPosition(feed.getAuthor(), sequence, hash))) {
           return branch;

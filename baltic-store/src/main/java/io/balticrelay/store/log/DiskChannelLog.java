@@ -75,6 +75,7 @@ public final class DiskChannelLog implements ChannelLog, Syncable, Closeable {
   private final SegmentImporter importer;
   private final LogBudget budget;
   private volatile OpenLog log;
+  private VerifiedPositions verifiedPositions = new VerifiedPositions();
   private volatile boolean isClosed;
   private Predicate<FeedFloor> isHiddenFloor = floor -> false;
   private BiPredicate<MemberId, Dependency> isBranchAwaited = (author, dependency) -> false;
@@ -149,7 +150,7 @@ public final class DiskChannelLog implements ChannelLog, Syncable, Closeable {
         readFeed(
             head.author(),
             (feed, records) -> {
-              Branch branch = new FeedMatcher(feed, records).findAvailableBranch(head);
+              Branch branch = new FeedMatcher(feed, records).findAvailableBranch(head, false);
               return branch == null
                   ? null
                   : records.readHash(head.author(), branch, head.sequence());
@@ -170,12 +171,21 @@ public final class DiskChannelLog implements ChannelLog, Syncable, Closeable {
 
   @Override
   public boolean contains(FeedPosition position) {
-    return getHeads(position.author()).contains(position)
-        || (log.getIndex().mayContain(position)
-            && tryReadFeed(
-                    position.author(),
-                    (feed, records) -> new FeedMatcher(feed, records).findAvailableBranch(position))
-                != null);
+    if (getHeads(position.author()).contains(position)) {
+      return true;
+    } else if (!log.getIndex().mayContain(position)) {
+      return false;
+    }
+    boolean isVerified = verifiedPositions.contains(position);
+    Branch branch =
+        tryReadFeed(
+            position.author(),
+            (feed, records) ->
+                new FeedMatcher(feed, records).findAvailableBranch(position, isVerified));
+    if (branch != null && !isVerified) {
+      verifiedPositions.add(position);
+    }
+    return branch != null;
   }
 
   @Override
@@ -243,6 +253,7 @@ public final class DiskChannelLog implements ChannelLog, Syncable, Closeable {
               && Objects.requireNonNull(
                   readFeed(author, (feed, records) -> index.needsGap(feed, header)));
       appendRecord(isAfterGap ? header.withGap() : header, plan.range());
+      verifiedPositions.add(plan.range().getEnd());
     }
     return plan.result();
   }
@@ -584,6 +595,7 @@ public final class DiskChannelLog implements ChannelLog, Syncable, Closeable {
   public void runMaintenance() {
     log.runMaintenance();
     importer.runMaintenance();
+    verifiedPositions.advanceTick();
     if (isRecoveryPending && !isRecoveryRunning) {
       context.committer().requestCommit(this);
     }
@@ -736,6 +748,7 @@ public final class DiskChannelLog implements ChannelLog, Syncable, Closeable {
                 recoveryTasks.clear();
                 if (recovered != null) {
                   log = recovered;
+                  verifiedPositions = new VerifiedPositions();
                   hasRecoveryFailed = false;
                   recovered.startUpkeep();
                   context.listener().onDamage(channel);
