@@ -121,9 +121,10 @@ final class ChannelSource implements MessageSource {
         Cursor next = new Cursor(message.offset(), message.prefixHash());
         if ((includesBackfill || message.arrival() != Arrival.BACKFILL)
             && !messageFactory.addMessage(messages, name, message, next, false)) {
-          if (messages.isEmpty()) {
-            unreadableMessages.checkMessage(name, reader, message);
+          if (!messages.isEmpty()) {
+            return new Batch(messages, end, Remainder.AVAILABLE);
           }
+          unreadableMessages.checkMessage(name, reader, message);
           return new Batch(
               messages,
               end,

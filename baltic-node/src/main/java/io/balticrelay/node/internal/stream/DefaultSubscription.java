@@ -42,6 +42,10 @@ final class DefaultSubscription extends Subscription {
   private Cursor scanStart;
 
   private Cursor scanEnd;
+
+  /** The end of the last batch, if nothing followed it. A read from there waits for a delivery. */
+  private @Nullable Cursor streamEnd;
+
   private boolean shouldRead;
   private boolean isTaskRunning;
   private @Nullable BalticException closeReason;
@@ -203,7 +207,10 @@ final class DefaultSubscription extends Subscription {
         new ApplicationFuture<>(futures, null, /* wrapsFailure= */ false);
     futures.addFuture(future);
     request = new Request(future, acceptsEmptyBatch);
-    onDelivery();
+    if (shouldRead || acceptsEmptyBatch || !after.equals(streamEnd)) {
+      onDelivery();
+    }
+    streamEnd = null;
     return future;
   }
 
@@ -244,6 +251,7 @@ final class DefaultSubscription extends Subscription {
     if (!current.equals(request)) {
       return false;
     } else if (!batch.messages().isEmpty()) {
+      streamEnd = batch.remainder() == MessageSource.Remainder.NONE ? batch.end() : null;
       return finishTask(current, batch.messages(), null);
     } else if (current.acceptsEmptyBatch()
         && batch.remainder() == MessageSource.Remainder.DAMAGED) {

@@ -377,7 +377,7 @@ public final class DeviceStream {
           && name != null
           && (state.includesBackfill || !(isOvertaken || stored.arrival() == Arrival.BACKFILL))
           && !messageFactory.addMessage(messages, name, stored, next, isOvertaken)) {
-        return new Batch(messages, end, Remainder.NONE);
+        return new Batch(messages, end, messages.isEmpty() ? Remainder.NONE : Remainder.AVAILABLE);
       }
       end = next;
     }
