@@ -24,3 +24,12 @@ to 45, so equal runs differ by about 8%. The profile's parts are steadier than i
 | Responses waited behind the own stalls, and their offers expired. | A new comparison, and idle sources | The timeout is four times as long while CPU time is short, as it is for a congested link. |
 
 `measure_cpu.py` could not show the first cause, because its phones have stored only 6,600 messages. Earlier rounds therefore found the profile flat.
+
+## The device stream's replay
+
+A profile of all processes of `shared_core_fleet.py` (60 devices on three cores) gave the device stream 68 of 371 s. The testbed's readers start at
+`Cursor.START`, and so merge 250,000 stored messages each, at 45 µs a message. On the 100 machines that lasted for 400 s on one traced machine, and to
+the end on another.
+
+`findRepeats` had 31 s of that. It searched the index for the predecessor of each message whose author had none earlier in the same batch, which
+among 1,200 authors is most. `ReadPositions` now remembers each author's last message across batches.

@@ -448,17 +448,14 @@ public final class ChannelReader {
         (log, end, records) -> {
           Map<Long, List<Repeat>> repeats = new HashMap<>();
           Map<MemberId, Boolean> isForkedByAuthor = new HashMap<>();
-          Map<MemberId, Long> lastSequences = new HashMap<>();
           for (StoredMessage message : messages) {
             MemberId author = message.author();
             if (!isForkedByAuthor.containsKey(author)) {
               isForkedByAuthor.put(author, log.getIndex().isForked(author));
             }
-            Long lastSequence = lastSequences.put(author, message.sequence());
             boolean mayFollowRepeat =
-                isForkedByAuthor.getOrDefault(author, true)
-                    || lastSequence == null
-                    || lastSequence + 1 != message.sequence();
+                !log.getReadPositions().recordMessage(message)
+                    || isForkedByAuthor.getOrDefault(author, true);
             if (mayFollowRepeat && message.offset() > records.getView().getFloor().lastOffset()) {
               repeats.put(message.offset(), readRepeats(log, records, message.offset()));
             }

@@ -70,6 +70,7 @@ public final class OpenLog implements Closeable {
   private final LogWriter writer;
   private final SegmentArchiver archiver;
   private final CheckSchedule checkSchedule;
+  private final ReadPositions readPositions = new ReadPositions();
 
   /** Requests a commit of the log. Thread-safe. */
   private final Runnable commitRequester;
@@ -263,6 +264,10 @@ public final class OpenLog implements Closeable {
 
   public ChannelIndex getIndex() {
     return index;
+  }
+
+  public ReadPositions getReadPositions() {
+    return readPositions;
   }
 
   public Tombstones getTombstones() {
