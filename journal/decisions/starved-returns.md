@@ -22,6 +22,7 @@ to 45, so equal runs differ by about 8%. The profile's parts are steadier than i
 | Requests followed the delivery rate down to 16 KB. | 13 messages in a request | Without enough CPU time a request covers 250 ms of the rate, or 1 s of its source's. |
 | Each live message changed the preview, and the application read a page each second for each channel. | 3 ms a second | One event in 5 s while CPU time is short. |
 | Responses waited behind the own stalls, and their offers expired. | A new comparison, and idle sources | The timeout is four times as long while CPU time is short, as it is for a congested link. |
+| `UdpMonitor` took the own stalls for a shaper. Padding over TCP needs no processing, and so won the trial. | All links closed, and then TLS over TCP | A period with a stall of 50 ms is not impaired. A receiver may have no timer, so a suspicious period starts one. |
 
 `measure_cpu.py` could not show the first cause, because its phones have stored only 6,600 messages. Earlier rounds therefore found the profile flat.
 

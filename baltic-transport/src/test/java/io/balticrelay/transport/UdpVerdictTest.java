@@ -65,6 +65,20 @@ class UdpVerdictTest {
     assertThat(device.closed).isEmpty();
   }
 
+  /** A process without a core reads its packets late, as if they had waited in a shaper. */
+  @Test
+  void deviceThatLacksCpuTimeKeepsUdp() {
+    dialContact();
+    device.stallMillis = 580;
+    device.stallPeriodMillis = 600;
+    Connection source = contact.connected.get(0);
+    clock.repeatTask(600, () -> source.sendFrame(TestFrame.createRandom(Lane.BULK, 30_000, 1)));
+
+    clock.runFor(30_000);
+
+    assertThat(device.closed).isEmpty();
+  }
+
   @Test
   void throttledDeviceAnswersADialOverUdp() {
     throttleUdp();
