@@ -244,8 +244,9 @@ final class UdpMonitor {
   void onEcho(EchoPacket packet, Route source) {
     Trial current = trial;
     if (packet.step() == EchoPacket.Step.REQUEST) {
-      // Padding bypasses the scheduler, so it would always beat the requester's share of UDP.
-      if (!transport.uplink.isSaturatedRelay()
+      // Padding bypasses the scheduler, so it would always beat the requester's share of UDP. A
+      // request without padding opens a stripe.
+      if ((packet.requestedCount() == 0 || !transport.uplink.isSaturatedRelay())
           && transport.tcpPool.admitOptionalSocket(source.socket())) {
         int paddingCount = Math.min(MAX_PADDING_COUNT, packet.requestedCount());
         sendPackets(source, paddingCount, new EchoPacket(EchoPacket.Step.RESPONSE, 0));

@@ -51,6 +51,9 @@ final class UplinkEstimator {
    */
   private static final long RELAY_LIMIT_EXPIRY_MICROS = 4_000_000;
 
+  /** A relay's links take any excess at once, so its limit rises slowly at first, as in CUBIC. */
+  private static final double RELAY_DOUBLING_MICROS = 3_000_000;
+
   private static final long CAPACITY_EXPIRY_MICROS = 60_000_000;
   private static final long STALLED_CAPACITY_EXPIRY_MICROS = 3_000_000;
   private static final long DRAIN_CHECK_MICROS = 1_500_000;
@@ -306,10 +309,15 @@ final class UplinkEstimator {
         capacity == 0 || ageMicros > capacityExpiryMicros
             ? 0
             : Math.max(capacity, getAverageRate(2));
-    rateLimit =
-        rateLimit == 0 || ageMicros > (isRelay() ? RELAY_LIMIT_EXPIRY_MICROS : LIMIT_EXPIRY_MICROS)
-            ? 0
-            : (long) (PROBE_GAIN * (double) Math.max(rateLimit, capacity));
+    if (rateLimit == 0
+        || ageMicros > (isRelay() ? RELAY_LIMIT_EXPIRY_MICROS : LIMIT_EXPIRY_MICROS)) {
+      rateLimit = 0;
+    } else if (isRelay()) {
+      double growth = ageMicros / RELAY_DOUBLING_MICROS;
+      rateLimit = (long) ((1 + growth * growth) * (double) capacity);
+    } else {
+      rateLimit = (long) (PROBE_GAIN * (double) Math.max(rateLimit, capacity));
+    }
   }
 
   private long getAverageRate(int count) {

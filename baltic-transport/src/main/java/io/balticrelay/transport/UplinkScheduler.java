@@ -28,6 +28,12 @@ final class UplinkScheduler {
   /** After this time the thread reads its sockets before it sends more. */
   private static final long MAX_TURN_MICROS = 1000;
 
+  /**
+   * A member without UDP reaches only public uplinks, and all others can punch. Its bulk packets
+   * therefore get this many times their weight.
+   */
+  private static final int TCP_WEIGHT = 8;
+
   /** A source of packets. */
   abstract static class Flow {
     private boolean isInTurn;
@@ -52,6 +58,11 @@ final class UplinkScheduler {
     /** Handles a failure of one of the methods above. */
     void onException(RuntimeException exception) {
       throw exception;
+    }
+
+    /** Returns whether the packets leave over TCP. */
+    boolean usesTcp() {
+      return false;
     }
 
     /** Returns false if the packets stay on the LAN. */
@@ -217,8 +228,8 @@ final class UplinkScheduler {
         }
         if (queueIndex == Chunk.BULK_LANE) {
           virtualTime = Math.max(virtualTime, flow.finishTag);
-          flow.finishTag =
-              virtualTime + (long) ((double) (chargedBytes - startBytes) / flow.bulkWeight);
+          double weight = flow.bulkWeight * (flow.usesTcp() ? TCP_WEIGHT : 1);
+          flow.finishTag = virtualTime + (long) ((double) (chargedBytes - startBytes) / weight);
         }
         nowMicros = network.getTimeMicros();
       }

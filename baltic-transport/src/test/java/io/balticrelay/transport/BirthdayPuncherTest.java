@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.balticrelay.protocol.port.Candidate;
 import io.balticrelay.protocol.port.Connection;
 import io.balticrelay.protocol.port.MappingLease;
+import io.balticrelay.transport.packet.BindingPacket;
 import io.balticrelay.transport.packet.Packet;
 import io.balticrelay.transport.packet.PunchPacket;
 import java.net.InetAddress;
@@ -22,6 +23,7 @@ class BirthdayPuncherTest {
     int remainingCount;
     int rejectedCount;
     boolean isReleased;
+    final List<Boolean> socketResults = new ArrayList<>();
 
     CountingLease(int mappingCount) {
       remainingCount = mappingCount;
@@ -37,6 +39,11 @@ class BirthdayPuncherTest {
     @Override
     public void onNatFull(int mappingCount) {
       rejectedCount += mappingCount;
+    }
+
+    @Override
+    public void onSocketsTested(boolean areOpen) {
+      socketResults.add(areOpen);
     }
 
     @Override
@@ -79,6 +86,10 @@ class BirthdayPuncherTest {
   private final VirtualHost relay = new VirtualHost(clock);
   private final CountingLease lease = new CountingLease(10_000);
   private final List<Integer> probedPorts = new ArrayList<>();
+
+  /** No response reaches a new socket here, so a relay that answers shows a full NAT. */
+  private boolean isRelayAnswering;
+
   private long nonce;
   private int totalSocketCount;
   private int openSocketCount;
@@ -97,7 +108,8 @@ class BirthdayPuncherTest {
     host.udpSocketFactory = CountingSocket::new;
     host.isDropped =
         (packet, recipient) ->
-            packet instanceof PunchPacket && probedPorts.add(recipient.getPort());
+            (packet instanceof PunchPacket && probedPorts.add(recipient.getPort()))
+                || (packet instanceof BindingPacket && !isRelayAnswering);
     return link;
   }
 
@@ -106,7 +118,7 @@ class BirthdayPuncherTest {
     openRelayedLink().probePorts(PEER_ADDRESS.getAddress(), lease);
 
     clock.runFor(99);
-    assertThat(probedPorts).hasSize(160);
+    assertThat(probedPorts).hasSize(96);
     clock.runFor(700);
     assertThat(probedPorts).as("the probes during the peer's stages").hasSize(448);
     clock.runFor(5000);
@@ -149,8 +161,11 @@ class BirthdayPuncherTest {
   void replacesItsSocketsOnlyOnceThePeerHasSentAllItsProbes() {
     openRelayedLink().openPunchSockets(PEER_ADDRESS, lease);
 
-    clock.runFor(280);
+    clock.runFor(1200 + 560);
     assertThat(totalSocketCount).isEqualTo(128);
+    assertThat(lease.socketResults)
+        .as("the result without an answer of the relay")
+        .containsExactly(true);
     clock.runFor(5000);
 
     assertThat(totalSocketCount).isEqualTo(3 * 128);
@@ -158,18 +173,27 @@ class BirthdayPuncherTest {
     assertThat(openSocketCount).isZero();
   }
 
-  /** No response reaches the new sockets here, as behind a full NAT. */
   @Test
-  void keepsTheOnlyStageOfASmallLeaseOpenAndReportsAFullNat() {
-    CountingLease small = new CountingLease(100);
-    openRelayedLink().openPunchSockets(PEER_ADDRESS, small);
+  void keepsTheOnlyStageOfASmallLeaseOpen() {
+    openRelayedLink().openPunchSockets(PEER_ADDRESS, new CountingLease(100));
 
-    clock.runFor(4 * 280);
+    clock.runFor(1200 + 4 * 560);
     assertThat(openSocketCount).as("the sockets during the peer's second round").isEqualTo(96);
     clock.runFor(5000);
 
     assertThat(openSocketCount).isZero();
-    assertThat(small.rejectedCount).isEqualTo(96);
+  }
+
+  @Test
+  void endsThePunchAndReportsAFullNat() {
+    isRelayAnswering = true;
+    openRelayedLink().openPunchSockets(PEER_ADDRESS, lease);
+
+    clock.runFor(1000);
+
+    assertThat(lease.socketResults).containsExactly(false);
+    assertThat(lease.rejectedCount).isEqualTo(128);
+    assertThat(openSocketCount).isZero();
   }
 
   @Test
@@ -177,7 +201,7 @@ class BirthdayPuncherTest {
     List<Connection> links = Stream.generate(this::openRelayedLink).limit(8).toList();
 
     links.forEach(link -> link.openPunchSockets(PEER_ADDRESS, lease));
-    clock.runFor(10_000);
+    clock.runFor(20_000);
 
     assertThat(maxSocketCount).isEqualTo(384);
     assertThat(totalSocketCount).isEqualTo(8 * 3 * 128);

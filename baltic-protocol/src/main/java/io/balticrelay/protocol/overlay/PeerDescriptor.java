@@ -32,6 +32,7 @@ public record PeerDescriptor(
   /** A faster uplink is no better a source for one member. */
   private static final int MAX_UPLINK_CLASS = 8;
 
+  private static final int MIN_FAST_CLASS = 6;
   private static final int TYPICAL_LAPTOP_CLASS = 5;
   private static final int TYPICAL_PHONE_CLASS = 3;
 
@@ -113,6 +114,11 @@ public record PeerDescriptor(
   /** Returns the uplink's class, or a typical one if the member has not measured it. */
   public int estimateUplinkClass() {
     return uplinkClass > 0 ? uplinkClass : isLaptop() ? TYPICAL_LAPTOP_CLASS : TYPICAL_PHONE_CLASS;
+  }
+
+  /** Returns whether the uplink has at least 32 Mbit/s, and so can carry a return by itself. */
+  public boolean hasFastUplink() {
+    return uplinkClass >= MIN_FAST_CLASS;
   }
 
   public PeerDescriptor withUplinkClass(int value) {

@@ -3,13 +3,14 @@ package io.balticrelay.protocol.signaling;
 import io.balticrelay.protocol.link.Backoff;
 import io.balticrelay.protocol.link.LocalMember;
 import io.balticrelay.protocol.link.Session;
+import io.balticrelay.protocol.link.SessionTable;
 import io.balticrelay.protocol.port.Candidate;
 import io.balticrelay.protocol.port.MappingState;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.util.ArrayList;
-import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Measures how long the present NAT keeps an idle mapping, and tells the budget. Until a mapping
@@ -21,62 +22,80 @@ final class MappingLifetime {
 
   private static final Backoff BACKOFF = new Backoff(5000, 600_000);
 
+  /** A test lasts half a minute, and fails if its server leaves or is overloaded meanwhile. */
+  private static final int MAX_SERVER_COUNT = 3;
+
   private final LocalMember self;
+  private final SessionTable sessions;
   private final PathSelector paths;
   private final MappingBudget budget;
+
+  /** The servers of the present step's running tests. Each step has its own set. */
+  private Set<InetSocketAddress> servers = new HashSet<>();
+
   private List<InetAddress> mappedHosts = List.of();
   private int stepIndex;
   private int failureCount;
-  private boolean isTesting;
   private long nextTestMillis;
 
-  MappingLifetime(LocalMember self, PathSelector paths, MappingBudget budget) {
+  MappingLifetime(
+      LocalMember self, SessionTable sessions, PathSelector paths, MappingBudget budget) {
     this.self = self;
+    this.sessions = sessions;
     this.paths = paths;
     this.budget = budget;
   }
 
-  /** Starts the test that is due, with the relay of one of {@code relayedLinks} as its server. */
-  void advanceMeasurement(Collection<Session> relayedLinks) {
+  /** Starts the tests that are due, with relays and public peers as their servers. */
+  void advanceMeasurement() {
     List<InetAddress> hosts = paths.getMappedHosts();
     if (!hosts.containsAll(mappedHosts) || !mappedHosts.containsAll(hosts)) {
       mappedHosts = hosts;
-      stepIndex = 0;
+      startStep(0);
       budget.forgetMeasurements();
     }
-    if (isTesting || stepIndex == IDLE_MILLIS.length || self.getTimeMillis() < nextTestMillis) {
+    if (stepIndex == IDLE_MILLIS.length || self.getTimeMillis() < nextTestMillis) {
       return;
     }
-    List<InetSocketAddress> servers = new ArrayList<>();
-    for (Session link : relayedLinks) {
-      Candidate path = link.getConnection().getPath();
-      if (path.kind() == Candidate.Kind.RELAY && PathSelector.isIpv4(path.address())) {
-        servers.add(path.address());
+    for (Session session : sessions.getAll()) {
+      Candidate path = session.getConnection().getPath();
+      if (servers.size() < MAX_SERVER_COUNT
+          && (path.kind() == Candidate.Kind.RELAY
+              || (PathSelector.isPublicSession(session) && !path.isTcp() && !session.isOnLan()))
+          && PathSelector.isIpv4(path.address())
+          && servers.add(path.address())) {
+        startTest(path.address());
       }
     }
-    InetSocketAddress server = self.pickRandom(servers);
-    if (server != null) {
-      isTesting = true;
-      long startMillis = budget.getTimeMillis();
-      List<InetAddress> testedHosts = mappedHosts;
-      self.getTransport()
-          .testMapping(
-              server,
-              IDLE_MILLIS[stepIndex],
-              state ->
-                  onResult(
-                      testedHosts.equals(mappedHosts) ? state : MappingState.UNKNOWN,
-                      budget.getTimeMillis() - startMillis));
-    }
+  }
+
+  private void startStep(int index) {
+    stepIndex = index;
+    servers = new HashSet<>();
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private void startTest(InetSocketAddress server) {
+    long startMillis = budget.getTimeMillis();
+    Set<InetSocketAddress> stepServers = servers;
+    self.getTransport()
+        .testMapping(
+            server,
+            IDLE_MILLIS[stepIndex],
+            state -> {
+              if (stepServers == servers) {
+                servers.remove(server);
+                onResult(state, budget.getTimeMillis() - startMillis);
+              }
+            });
   }
 
   /** {@code elapsedMillis} includes a suspension, in which the mapping has aged too. */
   private void onResult(MappingState state, long elapsedMillis) {
-    isTesting = false;
     if (state == MappingState.PRESENT) {
-      stepIndex++;
+      startStep(stepIndex + 1);
     } else if (state == MappingState.ABSENT && elapsedMillis < 2L * IDLE_MILLIS[stepIndex]) {
-      stepIndex = IDLE_MILLIS.length;
+      startStep(IDLE_MILLIS.length);
       budget.setLifetimeMillis(elapsedMillis);
     } else {
       nextTestMillis =

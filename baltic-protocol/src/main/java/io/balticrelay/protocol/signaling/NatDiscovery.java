@@ -108,12 +108,15 @@ public final class NatDiscovery implements SessionTable.Listener {
     return reports == null ? null : reports.receivedAddress;
   }
 
-  /** Returns the address at which each live peer sees this member. */
+  /**
+   * Returns the address at which each live peer sees this member. A relayed peer sees none, but
+   * reports the ticket's address if it has at first assumed a direct path.
+   */
   public Map<MemberId, InetSocketAddress> getObservations() {
     Map<MemberId, InetSocketAddress> addressesByPeer = new LinkedHashMap<>();
     reportsBySession.forEach(
         (session, reports) -> {
-          if (reports.receivedAddress != null && session.isAlive()) {
+          if (reports.receivedAddress != null && session.isAlive() && !session.isRelayed()) {
             addressesByPeer.put(session.getPeer(), reports.receivedAddress);
           }
         });

@@ -6,11 +6,20 @@ import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 import io.balticrelay.protocol.wire.schema.SignalingSchema;
 
-/** Proposes, accepts or rejects a punch for the link that carries it. It names no address. */
-public record PunchFrame(boolean hasLease, boolean isUrgent) implements ControlFrame {
+/**
+ * Proposes, accepts or rejects a punch for the link that carries it. It names no address.
+ *
+ * @param hasSockets whether the sender's symmetric NAT holds the mappings of its sockets
+ */
+public record PunchFrame(boolean hasLease, boolean isUrgent, boolean hasSockets)
+    implements ControlFrame {
+  public PunchFrame(boolean hasLease, boolean isUrgent) {
+    this(hasLease, isUrgent, false);
+  }
+
   public static PunchFrame readFrom(WireReader reader) {
     SignalingSchema.Punch proto = reader.readProto(SignalingSchema.Punch.parser());
-    return new PunchFrame(proto.getHasLease(), proto.getIsUrgent());
+    return new PunchFrame(proto.getHasLease(), proto.getIsUrgent(), proto.getHasSockets());
   }
 
   @Override
@@ -21,6 +30,10 @@ public record PunchFrame(boolean hasLease, boolean isUrgent) implements ControlF
   @Override
   public void writeTo(WireWriter writer) {
     writer.writeProto(
-        SignalingSchema.Punch.newBuilder().setHasLease(hasLease).setIsUrgent(isUrgent).build());
+        SignalingSchema.Punch.newBuilder()
+            .setHasLease(hasLease)
+            .setIsUrgent(isUrgent)
+            .setHasSockets(hasSockets)
+            .build());
   }
 }

@@ -171,6 +171,86 @@ class HolePunchTest {
     assertThat(minor.transport.startedPunches).isEmpty();
   }
 
+  @Test
+  void probesNoPortsOfANatThatHasRefusedTheSockets() {
+    network.addMembers(2, PUBLIC, LAPTOP);
+    TestMember laptop = addMember(CONE);
+    TestMember phone = addMember(SYMMETRIC);
+    phone.transport.isNatFull = true;
+
+    runCatchUp(phone, 5);
+
+    assertThat(phone.transport.socketPunchCount).isPositive();
+    assertThat(laptop.transport.probedHosts).isEmpty();
+  }
+
+  @Test
+  void leavesItsMappingsToAFasterSourceForSomeSeconds() {
+    network.addMembers(2, PUBLIC, LAPTOP);
+    TestMember slow = addMember(CONE);
+    TestMember fast = addMember(CONE);
+    slow.transport.uplinkStatus = new UplinkStatus(250_000, 0, 0);
+    fast.transport.uplinkStatus = new UplinkStatus(2_500_000, 0, 0);
+    network.runFor(5000);
+    TestMember phone = addMember(SYMMETRIC);
+
+    runCatchUp(phone, 3);
+    assertThat(fast.transport.startedPunches).hasSize(1);
+    assertThat(slow.transport.startedPunches).isEmpty();
+    runCatchUp(phone, 3);
+
+    assertThat(slow.transport.startedPunches).hasSize(1);
+  }
+
+  @Test
+  void spendsNoMappingsOfASymmetricPhoneOnAPeerThatHasADirectSource() {
+    network.addMembers(2, PUBLIC, LAPTOP);
+    addMember(CONE);
+    TestMember symmetric = addMember(SYMMETRIC);
+    TestMember returning = network.addMember(CONE, PHONE, "alpha");
+    network.runFor(5000);
+    assertThat(returning.getPeers()).contains(symmetric.id);
+
+    runCatchUp(returning, 5);
+
+    assertThat(symmetric.transport.startedPunches).isEmpty();
+  }
+
+  @Test
+  void repeatsARejectedPunchWithinSeconds() {
+    network.addMembers(2, PUBLIC, LAPTOP);
+    TestMember laptop = addMember(CONE);
+    laptop.transport.mappingLifetimeMillis = 30_000;
+    network.runFor(40_000);
+    TestMember first = addMember(SYMMETRIC);
+    runCatchUp(first, 1);
+    exhaustLease(laptop);
+    first.isRunning = false;
+    TestMember second = addMember(SYMMETRIC);
+
+    runCatchUp(second, 28);
+    assertThat(second.transport.startedPunches).isEmpty();
+    runCatchUp(second, 6);
+
+    assertThat(second.transport.startedPunches).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0", "1"})
+  void measuresTheLifetimeAlthoughOneServerLeaves(int leavingIndex) {
+    List<TestMember> contacts = network.addMembers(2, PUBLIC, LAPTOP, "alpha");
+    addMember(CONE).transport.mappingLifetimeMillis = 30_000;
+    TestMember phone = addMember(SYMMETRIC);
+    phone.transport.mappingLifetimeMillis = 30_000;
+    runCatchUp(phone, 1);
+    exhaustLease(phone);
+    contacts.get(leavingIndex).isRunning = false;
+
+    runCatchUp(phone, 45);
+
+    assertThat(phone.transport.startedPunches).hasSizeGreaterThan(1);
+  }
+
   private void runCatchUp(TestMember member, int durationSeconds) {
     for (int elapsedSeconds = 0; elapsedSeconds < durationSeconds; elapsedSeconds++) {
       member.membership.requestSources(ALPHA, 1);
@@ -205,8 +285,11 @@ class HolePunchTest {
     network.runFor(500);
     assertThat(phone.getPeers()).isEqualTo(formerPeers);
 
-    laptops.forEach(laptop -> laptop.transport.injectFrame(phone, new PunchFrame(false, true)));
-    network.runFor(500);
+    // The phone has two proposals open at a time.
+    for (int round = 0; round < formerPeers.size() / 2; round++) {
+      laptops.forEach(laptop -> laptop.transport.injectFrame(phone, new PunchFrame(false, true)));
+      network.runFor(500);
+    }
 
     assertThat(phone.getPeers()).containsAll(formerPeers).hasSize(2 * formerPeers.size());
   }
@@ -233,7 +316,7 @@ class HolePunchTest {
     assertThat(laptop.transport.probedHosts).isEmpty();
 
     (requesterType == CONE ? laptop : phone).membership.requestSources(ALPHA, 1);
-    network.runFor(3 * TestNetwork.DELAY_MILLIS);
+    network.runFor(4 * TestNetwork.DELAY_MILLIS);
 
     assertThat(laptop.transport.probedHosts).hasSize(1);
     assertThat(phone.transport.socketPunchCount).isOne();

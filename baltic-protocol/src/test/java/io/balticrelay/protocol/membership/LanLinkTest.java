@@ -6,6 +6,7 @@ import static io.balticrelay.protocol.overlay.NatType.CONE;
 import static io.balticrelay.protocol.overlay.NatType.PUBLIC;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.balticrelay.protocol.identity.ChannelId;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,6 +43,31 @@ class LanLinkTest {
         List.of(addSiteMembers(1, 3, "east").get(0), addSiteMembers(2, 3, "west").get(0));
 
     assertMergeAfterLanOutage(gateways);
+  }
+
+  @Test
+  void leavesTheLinksBeyondALanToOnePhone() {
+    network.addMembers(2, PUBLIC, LAPTOP);
+    network.addMembers(12, CONE, LAPTOP, "crew");
+    network.runFor(10_000);
+    List<TestMember> phones = network.addMembers(6, CONE, PHONE, "crew");
+    connectLan(1, phones);
+    network.runFor(30_000);
+    TestMember returning = network.addMember(CONE, PHONE, "crew");
+    network.runFor(2000);
+
+    returning.membership.requestSources(ChannelId.fromName("crew"), 18);
+    network.runFor(2000);
+
+    assertThat(phones)
+        .as("the phones with over two links beyond the LAN")
+        .filteredOn(
+            phone ->
+                phone.getPeers().stream()
+                        .filter(peer -> phones.stream().noneMatch(other -> other.id.equals(peer)))
+                        .count()
+                    > 2)
+        .hasSize(1);
   }
 
   private void assertMergeAfterLanOutage(List<TestMember> lanMembers) {

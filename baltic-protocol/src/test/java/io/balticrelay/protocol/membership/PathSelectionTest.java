@@ -276,4 +276,21 @@ class PathSelectionTest {
 
     assertThat(member.membership.getNatType()).isEqualTo(expectedType);
   }
+
+  /** A joiner that has assumed a direct path reports the address that the ticket has named. */
+  @Test
+  void takesNoRelayedPeerForAnObserver() {
+    TestMember contact = network.addMember(PUBLIC, LAPTOP);
+    TestMember laptop = network.addMember(CONE, LAPTOP);
+    TestMember phone = network.addMember(SYMMETRIC, PHONE);
+    network.runFor(20_000);
+    assertThat(phone.membership.getNatType()).isEqualTo(SYMMETRIC);
+
+    AddressReport report = new AddressReport(new InetSocketAddress(phone.address.getAddress(), 9));
+    contact.transport.injectFrame(phone, report);
+    laptop.transport.injectFrame(phone, report);
+    network.runFor(100);
+
+    assertThat(phone.membership.getNatType()).isEqualTo(SYMMETRIC);
+  }
 }

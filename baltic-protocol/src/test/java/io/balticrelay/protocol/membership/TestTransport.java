@@ -41,6 +41,7 @@ final class TestTransport implements StubTransport {
   boolean reportsTunnels;
 
   int socketPunchCount;
+  boolean isNatFull;
 
   /** How long the NAT keeps an idle mapping. At 0, a test of a mapping never ends. */
   int mappingLifetimeMillis;
@@ -178,7 +179,10 @@ final class TestTransport implements StubTransport {
     network.schedule(
         idleMillis,
         () -> {
-          if (mappingLifetimeMillis > 0) {
+          if (network.members.stream()
+              .anyMatch(member -> member.address.equals(server) && !member.isRunning)) {
+            resultListener.accept(MappingState.UNKNOWN);
+          } else if (mappingLifetimeMillis > 0) {
             resultListener.accept(
                 idleMillis < mappingLifetimeMillis ? MappingState.PRESENT : MappingState.ABSENT);
           }
@@ -266,6 +270,7 @@ final class TestTransport implements StubTransport {
     public void openPunchSockets(InetSocketAddress conePeer, MappingLease lease) {
       startedPunches.add(new StartedPunch(nonce, lease));
       socketPunchCount++;
+      network.schedule(0, () -> lease.onSocketsTested(!isNatFull));
     }
 
     TestTransport getTransport() {

@@ -11,6 +11,7 @@ import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.message.VerifiedRange;
 import io.balticrelay.protocol.reconciliation.RequestFrame;
 import io.balticrelay.protocol.reconciliation.ResponseFrame;
+import io.balticrelay.protocol.wire.Lane;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -281,6 +282,23 @@ class CatchUpTest {
     fleet.advanceTime(3_000);
 
     assertThat(phone.getLog().getMessageCount()).isEqualTo(205);
+  }
+
+  @Test
+  void fetchesFromAPunchedSourceThatHasStalledBehindItsRelay() {
+    storeHistory(5, 2_000, 1_000);
+    fleet.linkToAll(phone, laptops.subList(0, 2));
+    phone.links.forEach(link -> link.isRelayed = true);
+    laptops.get(0).findLink(phone).bulkBytesPerMilli = 20;
+    FakeLink starved = laptops.get(1).findLink(phone);
+    starved.filter = frame -> frame.getLane() == Lane.BULK ? null : frame;
+    fleet.advanceTime(45_000);
+
+    starved.filter = frame -> frame;
+    starved.reverse.isRelayed = false;
+    fleet.advanceTime(45_000);
+
+    assertThat(phone.getLog().getMessageCount()).isEqualTo(10_000);
   }
 
   @Test
