@@ -84,6 +84,7 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [Process start](decisions/process-start.md)
 - [Returns behind symmetric NATs, and slow paths](decisions/public-uplinks.md)
 - [One budget for punches](decisions/punch-budget.md)
+- [Spending few punches well, and the uplinks of relays and sites](decisions/punch-order.md)
 - [Pushes to a leaf leave in batches](decisions/push-batches.md)
 - [New revocations are pushed in batches](decisions/pushed-revocations.md)
 - [Random faults in simulation](decisions/random-faults.md)
