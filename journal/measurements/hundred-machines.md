@@ -47,3 +47,8 @@ had a wrong order, a gap, a duplicate or a false `caughtUp`. The simulation of t
    The redials themselves remain: 205,000 in this run.
 
 A starved return also became dearer: with a tenth of a core, d141 spent 2.7 ms on each message, twenty times the usual, and fetched 8 messages with each request.
+
+## The question of the second run
+
+Did the fixes of these causes, [the starved return's](../decisions/starved-returns.md) and [the load delay](../decisions/load-delay.md) remove the violations?
+The first and third causes do not occur on one host, and the run on 1,000 machines needs the answer first.
