@@ -31,4 +31,4 @@ Only the last was built. The figures of the others are calculated.
 A search is split into one frame for each shard, and a returning phone's routes share fewer hops. The root sees only its own shard, so ids that a faulty
 member concentrates in another one fill that shard. It is then inconclusive, as before.
 
-**Tests.** `ShardedDirectoryTest`. With splits disabled, all its followers stay unsettled.
+**Tests.** `ShardedDirectoryTest`. With splits disabled, its first follower stays unsettled.

@@ -22,9 +22,12 @@ root once at most one neighbor disagrees. The rejection names the member, not th
 A rejection can be wrong, if all replies of a live root are lost. A member could then elect itself and conclude from an empty table that it is alone: a stall would become a false
 `caughtUp`. So a root is inconclusive while it, or two of its neighbors, reject another, and a rejection ends after 20 s.
 
+**A wrong guess.** At first the root itself answered the probes. Among 300 members, a live root that lost 90% of its replies was rejected by 41, and one that sent
+half of them 10 s late by 266. An overloaded root would have been deposed again every 20 s. Now its neighbors answer for it, and congestion counts as an answer (`RootMonitorTest`).
+
 **Limit.** Replies are not signed. A member that forges them, instead of dropping searches, is not detected, with or without a replay.
 
 **Tests.** `BeaconReplayTest`, whose expected failure now passes, also with network seeds 2 to 10.
 
 **A second bug.** The probes changed the timing of `OverlayTest.deputiesMerge...`, which then failed. The member that had merged two components released that link as surplus
-10 s later, and the deputies had to merge them again. Before the change, 1 of 16 seeds failed in the same way. Such a link is now kept, as that of a FORWARDJOIN is.
+10 s later, and the deputies had to merge them again. Before the change, 1 of 16 seeds failed in the same way. A member now keeps its two latest such links.

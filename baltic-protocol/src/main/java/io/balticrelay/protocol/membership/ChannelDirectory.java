@@ -114,7 +114,11 @@ final class ChannelDirectory {
   /** Forwards {@code search} unless it ends here. Returns this member's reply, if it has one. */
   @Nullable SearchReply handleSearch(Search search) {
     List<MemberId> path = Paths.extendPath(search.path(), self.getId());
-    if (search.shard().count() != shards.getShardCount()) {
+    ActiveLink root = activeView.findLink(election.getRoot(scope));
+    if (isProbe(search) && (election.isRoot(scope) || (root != null && !root.isSuspected()))) {
+      return new SearchReply(
+          scope, search.shard(), path, false, false, false, List.of(scope), List.of(), List.of());
+    } else if (search.shard().count() != shards.getShardCount()) {
       return null;
     } else if (isOwner && search.shard().equals(shard)) {
       return answerSearch(search, path);
@@ -138,6 +142,11 @@ final class ChannelDirectory {
         ? null
         : new SearchReply(
             scope, search.shard(), path, false, false, false, answeredChannels, entries, List.of());
+  }
+
+  /** A {@link RootMonitor} queries the directory's own scope. */
+  private boolean isProbe(Search search) {
+    return search.queries().size() == 1 && search.queries().get(0).channel().equals(scope);
   }
 
   private void forwardSearch(Search search) {

@@ -82,6 +82,7 @@ final class PartitionRepair {
    */
   private static final int CONTACT_SILENCE_MILLIS = 6000;
 
+  private static final int MAX_MERGE_LINK_COUNT = 2;
   private static final int SILENT_PROBE_COUNT = 6;
   private static final int BACKUP_PROBE_COUNT = 2;
 
@@ -409,6 +410,16 @@ final class PartitionRepair {
             });
   }
 
+  /** It may stay the only link between two former components, so the latest are not released. */
+  private void retainMergeLink(ActiveLink link) {
+    link.retainUntil(Long.MAX_VALUE);
+    List<ActiveLink> retained =
+        activeView.selectLinks(each -> each.retainedUntilMillis == Long.MAX_VALUE);
+    if (retained.size() > MAX_MERGE_LINK_COUNT) {
+      retained.get(0).retainedUntilMillis = self.getTimeMillis();
+    }
+  }
+
   private void startLink(Route route, Offer.Purpose purpose, Runnable failureListener) {
     RouteDialer.Callback callback =
         new RouteDialer.Callback() {
@@ -416,9 +427,8 @@ final class PartitionRepair {
           public void onLinked(Session session) {
             activeView.recordOrigin(session, LinkOrigin.PARTITION_REPAIR);
             ActiveLink link = activeView.findLink(session);
-            // It may stay the only link between two former components of a channel.
             if (link != null && purpose == Offer.Purpose.MERGE && !route.member().isPublic()) {
-              link.retainUntil(Long.MAX_VALUE);
+              retainMergeLink(link);
             }
           }
 
@@ -514,7 +524,8 @@ final class PartitionRepair {
     Directory directory = findDirectory(reply.directory());
     if (directory == null) {
       return;
-    } else if (reply.path().indexOf(election.getRoot(directory.scope)) > 0) {
+    } else if (reply.channels().contains(directory.scope)
+        || reply.path().indexOf(election.getRoot(directory.scope)) > 0) {
       directory.monitor.recordReply();
     }
     if (activeView.routeReply(sender, reply.path(), reply)
@@ -556,7 +567,6 @@ final class PartitionRepair {
       monitor.onTick();
     }
 
-    /** The directory's own scope is in the root's shard, and has no other component. */
     private void sendProbe(int attemptCount) {
       List<Search.Query> queries =
           List.of(new Search.Query(scope, election.getRoot(scope), List.of()));

@@ -9,9 +9,10 @@ import java.util.function.IntConsumer;
  * Rejects a directory's root whose counter advances although it answers nobody. A token shows only
  * that the root was alive once, so a faulty member can replay a dead root's beacons.
  *
- * <p>A member whose searches are unanswered probes the root. If that fails too, its beacons say so,
- * and its neighbors probe. Each reply of the root ends that for all members on its path. A member
- * rejects the root only if at most one neighbor, the replaying one, still has it answered.
+ * <p>A member whose searches are unanswered sends probes towards the root. The first member that is
+ * linked to it replies, so an overloaded root does no work. If that fails too, the member's beacons
+ * say so, and its neighbors probe. Each reply ends that for all members on its path. A member
+ * rejects the root only if at most one neighbor, the replaying one, is answered or congested.
  */
 final class RootMonitor {
   /** No probe starts this soon after a reply. */
@@ -73,7 +74,9 @@ final class RootMonitor {
         continue;
       }
       boolean hasSameRoot = election.hasSameRoot(scope, link);
-      if (hasSameRoot ? peerRoot.beacon().isUnanswered() : peerRoot.beacon().hasRejectedRoot()) {
+      if (hasSameRoot
+          ? peerRoot.beacon().isUnanswered() && !link.isCongested()
+          : peerRoot.beacon().hasRejectedRoot()) {
         unansweredCount++;
       } else if (hasSameRoot) {
         answeredCount++;
@@ -86,7 +89,10 @@ final class RootMonitor {
       }
     } else if (!isRootDistant()) {
       recordReply();
-    } else if (elapsedMillis >= REJECTION_MILLIS && answeredCount <= 1 && unansweredCount > 1) {
+    } else if (elapsedMillis >= REJECTION_MILLIS
+        && answeredCount <= 1
+        && unansweredCount > 1
+        && !self.getCongestion().isCongested()) {
       election.rejectRoot(scope);
     } else {
       election.setUnanswered(scope, elapsedMillis >= UNANSWERED_MILLIS);
