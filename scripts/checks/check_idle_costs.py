@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Prints what idle channels and links cost a phone, beside each target. Exits with 1 if one is missed.
+"""Prints what idle channels, idle links and roster changes cost a phone, beside each target. Exits with 1 if one is missed.
 
 Real nodes run in network namespaces. $BALTIC is the launcher. Needs root, iproute2 and nftables.
 """
@@ -8,19 +8,26 @@ from __future__ import annotations
 
 import argparse
 import socket
+import statistics
 import sys
 import time
 from pathlib import Path
 
 sys.path.append(str(Path(__file__).resolve().parents[1] / "harness"))
+sys.path.append(str(Path(__file__).resolve().parents[1] / "bugs" / "access"))
 
-from cluster import PendingError, require_condition, wait_until
+from access_support import enroll_unused_devices
+from audit_client import create_private_channel, get_channel_path, get_roster
+from cluster import PendingError, require_condition, wait_for_condition, wait_until
 from netlab import CHANNEL, Lab, LabNode, run_case, start_connected
 
 ETH_P_ALL = 3
 ETH_P_IP = 0x0800
 SETTLING_S = 90
 RADIO_IDLE_S = 0.2
+ROSTER_SIZE = 128
+CHANGE_COUNT = 250
+SAMPLE_COUNT = 9
 
 
 def count_network_bytes(node: LabNode) -> int:
@@ -90,8 +97,45 @@ def measure_wake_ups(lab: Lab) -> str:
     return summary
 
 
+def count_written_bytes(node: LabNode) -> int:
+    lines = Path(f"/proc/{node.get_process().pid}/io").read_text().splitlines()
+    return int(dict(line.split(": ") for line in lines)["write_bytes"])
+
+
+def measure_roster(lab: Lab) -> str:
+    """Each change replaces one member, and is followed by a post. Compares the medians of the first and the last changes."""
+    administrator = lab.add_contact("administrator")
+    laptops = [lab.add_private_node(f"laptop{index}", device_class="laptop") for index in range(2)]
+    phone = lab.add_private_node("phone")
+    start_connected([administrator, *laptops, phone])
+    channel = create_private_channel(administrator, "crew", [*laptops, phone])
+    members_path = f"{get_channel_path(channel)}/members"
+    devices = list(enroll_unused_devices(lab, ROSTER_SIZE - 5 + CHANGE_COUNT).items())
+    for member_id, credential in devices[: ROSTER_SIZE - 5]:
+        administrator.call_api("PUT", f"{members_path}/{member_id}?credential={credential}")
+    time.sleep(10)
+    written_kb, transferred_kb = [], []
+    for index, (member_id, credential) in enumerate(devices[ROSTER_SIZE - 5 :]):
+        initial_written_bytes, initial_network_bytes = count_written_bytes(phone), count_network_bytes(phone)
+        administrator.call_api("DELETE", f"{members_path}/{devices[index][0]}")
+        administrator.call_api("PUT", f"{members_path}/{member_id}?credential={credential}")
+        administrator.call_api("POST", f"{get_channel_path(channel)}/messages?wait=saved", b"text")
+        wait_for_condition(lambda: member_id in get_roster(phone, channel)["members"], f"the phone lacks change {index + 1}")
+        if not SAMPLE_COUNT <= index < CHANGE_COUNT - SAMPLE_COUNT - 1:
+            time.sleep(2)
+        written_kb.append((count_written_bytes(phone) - initial_written_bytes) / 1000)
+        transferred_kb.append((count_network_bytes(phone) - initial_network_bytes) / 1000)
+    first_kb, last_kb = statistics.median(written_kb[:SAMPLE_COUNT]), statistics.median(written_kb[-SAMPLE_COUNT:])
+    summary = (
+        f"a roster's first changes write {first_kb:.0f} KB each, and those up to number {CHANGE_COUNT} {last_kb:.0f} KB (target: no more); "
+        f"they transfer {statistics.median(transferred_kb[:SAMPLE_COUNT]):.0f} and {statistics.median(transferred_kb[-SAMPLE_COUNT:]):.0f} KB"
+    )
+    require_condition(last_kb <= first_kb, summary)
+    return summary
+
+
 def main() -> int:
-    measurements = {"channels": measure_channels, "wake-ups": measure_wake_ups}
+    measurements = {"channels": measure_channels, "wake-ups": measure_wake_ups, "roster": measure_roster}
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("measurement", choices=measurements)
     return run_case(measurements[parser.parse_args().measurement])

@@ -335,9 +335,13 @@ public final class AntiEntropy implements ListingQueue.Host {
       }
     }
 
-    /** Nothing delays a private channel's statements, since they may remove a member. */
+    /**
+     * Only a running comparison, whose items a restart would discard, delays a private channel's
+     * statements, since they may remove a member.
+     */
     void compareStatementsIfAllowed() {
       if (needsStatementComparison
+          && !statementExchange.reconciler.isRequesting()
           && (statements.hasPrivateStatements()
               || statementPacer.isComparisonAllowed(context.getTimeMillis()))) {
         needsStatementComparison = false;
@@ -495,6 +499,9 @@ public final class AntiEntropy implements ListingQueue.Host {
           && !peer.isCompared()) {
         peer.setCompared(true);
         listener.onCompared(peer);
+      }
+      if (state != null && peer.isOpen()) {
+        state.compareStatementsIfAllowed();
       }
     }
 

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * the peer's part is empty          either end sends its items
  * the own part is large             either end sends the hashes of smaller parts
+ * it has few, but large items       either end sends about one hash for each
  * the own part is small, requester  it sends its hash of the part
  * the own part is small, responder  it lists its items; the requester returns the others
  * </pre>
@@ -41,6 +42,9 @@ public final class SetReconciler<T> {
 
   /** Almost no part of an opening exceeds this, so a set of moderate size needs one round trip. */
   private static final int MAX_LISTED_COUNT = 3 * OPENING_PART_SIZE;
+
+  /** A larger list costs more than the further round trip that finds its differences. */
+  private static final int MAX_LISTED_BYTES = 2048;
 
   private static final int MAX_PENDING_COUNT = 1 << 19;
 
@@ -186,6 +190,17 @@ public final class SetReconciler<T> {
 
   private int countItems(KeyRange keys) {
     return set.summarizeItems(keys.fromKey(), keys.getToKey()).count();
+  }
+
+  private boolean exceedsListedBytes(KeyRange keys) {
+    if (keys.prefixBitCount() == Long.SIZE) {
+      return false;
+    }
+    int byteCount = 0;
+    for (T item : set.getItems(keys.fromKey(), keys.getToKey())) {
+      byteCount += set.getItemBytes(item);
+    }
+    return byteCount > MAX_LISTED_BYTES;
   }
 
   private long getHash(KeyRange keys) {
@@ -354,7 +369,9 @@ public final class SetReconciler<T> {
       Predicate<T> isCovered = pending.isCovered();
       int itemCount = countItems(keys);
       boolean isLarge = itemCount > MAX_LISTED_COUNT && keys.prefixBitCount() < Long.SIZE;
-      if (isCovered == null && (isLarge || this == requested)) {
+      if (isCovered == null && !isLarge && itemCount > 1 && exceedsListedBytes(keys)) {
+        return hashParts(keys, itemCount, 1);
+      } else if (isCovered == null && (isLarge || this == requested)) {
         return hashParts(keys, itemCount, isLarge ? REFINED_PART_SIZE : MAX_LISTED_COUNT);
       }
       if (isLarge) {

@@ -16,9 +16,12 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SetReconcilerTest {
   private final Random random = new Random(1);
+  private int itemBytes = Long.BYTES;
   private Endpoint left = new Endpoint();
   private Endpoint right = new Endpoint();
 
@@ -40,7 +43,7 @@ class SetReconcilerTest {
 
     @Override
     public int getItemBytes(Long item) {
-      return Long.BYTES;
+      return itemBytes;
     }
 
     @Override
@@ -128,8 +131,10 @@ class SetReconcilerTest {
     return random.nextInt(1 << random.nextInt(15));
   }
 
-  @Test
-  void deliversTheDifferenceWhicheverEndsOpenOrRestart() {
+  @ParameterizedTest
+  @ValueSource(ints = {Long.BYTES, 350, 60_000})
+  void deliversTheDifferenceWhicheverEndsOpenOrRestart(int byteCount) {
+    itemBytes = byteCount;
     for (int run = 0; run < 1_000; run++) {
       createSets(drawSize(), drawSize(), drawSize());
       for (int count = random.nextInt(4); count >= 0; count--) {
@@ -174,6 +179,17 @@ class SetReconcilerTest {
 
     assertComparisonEnds();
     assertThat(left.sentBytes + right.sentBytes).isLessThan(30_000);
+  }
+
+  @Test
+  void listsFewLargeItemsThatThePeerHas() {
+    itemBytes = 350;
+    createSets(2_000, 125, 125);
+
+    right.reconciler.startComparison();
+
+    assertComparisonEnds();
+    assertThat(right.receivedItems).hasSizeLessThan(500);
   }
 
   @Test
