@@ -452,6 +452,7 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [A revocation voided an earlier readmission](bugs/private/revocation-voids-earlier-readmission.md)
 - [A revoked administrator added a member](bugs/private/revoked-administrator-adds-member.md)
 - [A revoked device of 0.1.0 was appointed](bugs/private/revoked-legacy-administrator.md)
+- [A roster change moved megabytes on the live lane](bugs/private/roster-change-floods-links.md)
 - [A short connection saved an open post without the private one before it](bugs/private/short-connection-splits-posts.md)
 - [A member's slow clock removes a device that the authority has attested](bugs/private/slow-clock-voids-attested-addition.md)
 - [An appointment from a fast clock beat a later one](bugs/private/stale-appointment-loses-to-future.md)
