@@ -25,6 +25,8 @@ A model that wrote none of the product made these. The letters are those of [the
 | Final C: an offset without a message | It can stand for a removal before the reader's first message, or history pages show it as backfill. | An offset that any stream has delivered; a gap in an author's messages |
 | Final D: no start, with an error for `store/lock` | Every open or `stat` in the store fails. | A start that fails while only writes or syncs fail |
 | Final F: 409 for a change of members | The administrator has unfollowed the channel, as for every other request. | Every other |
+| Final H: a plain read ends early | It has `Baltic-Truncated: pruned`, in a channel with retention, and the next offset never had a message. | Every other |
+| A saved post listed as stored after a revocation | A later post of that feed names the revoked holder, as `docs/replication.md` says. | The final list; the post's state by id |
 | A short `unsavedCount` | A disk error is active, and the status lists the channel in `uncountedChannels`. | Every other |
 | A retry of a saved post answers `stored` | Retention or eviction has removed the post, so its author signs it again as a repeat. | `stored` without such a retry, or after the next `saved` |
 | Two orders of one post in history pages | It has expired, and devices show it with two timestamps: one never had the original. | Every unexpired post |

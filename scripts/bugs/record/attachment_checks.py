@@ -25,6 +25,7 @@ def create_content(size: int) -> bytes:
 class Attachment:
     put: Event
     saved_time: float = math.inf
+    last_saved_time: float = 0
     holder_disks: dict[str, float] = field(default_factory=dict)  # disk -> the time of the first reply that names it
     deletion_time: float = math.inf  # The start of the author's first request that may have deleted it.
 
@@ -81,7 +82,7 @@ class AttachmentChecks:
             elif state is None:
                 if not self._is_expired(attachment, event["time"]):
                     self._report("attachment_forgotten", event, "has no state")
-            elif attachment.saved_time < event["start"] and not any(time < event["time"] for time in checker.revocation_times.values()):
+            elif attachment.saved_time < event["start"] and not self._may_be_saved_again(attachment, event):
                 if checker.has_condition(event["node"], "disk_error", event["start"], event["time"]):
                     checker.excuses["attachment_stored_during_disk_error"] += 1
                 else:
@@ -89,13 +90,21 @@ class AttachmentChecks:
             elif event.get("is_final") and self._is_intact(attachment, put["disk"], event["time"]):
                 self._report("attachment_never_saved", event, "is stored")
 
+    def _may_be_saved_again(self, attachment: Attachment, event: Event) -> bool:
+        """An author saves its copy again after a revocation, and after the loss of store/state, which has the receipts."""
+        is_state_lost = any(
+            (fault["disk"], fault["directory"], fault["file"]) == (event["disk"], "store", "state") and attachment.last_saved_time < fault["time"] < event["time"]
+            for fault in self._events["file_fault"]
+        )
+        return is_state_lost or any(time < event["time"] for time in self._checker.revocation_times.values())
+
     def _add_holders(self, attachment: Attachment, event: Event) -> None:
         checker, put = self._checker, attachment.put
         holders = [checker.names.get(holder) for holder in event["reply"]["holders"]]
         if len(set(holders)) != len(holders) or len(holders) < 3 or None in holders or put["node"] in holders:
             self._report("attachment_reply", event, f"has the holders {holders}")
             return
-        attachment.saved_time = min(attachment.saved_time, event["time"])
+        attachment.saved_time, attachment.last_saved_time = min(attachment.saved_time, event["time"]), event["time"]
         for holder in holders:
             if checker.budgets.is_limited(holder, put["channel"], put["start"], event["time"], has_option=True):
                 self._report("limited_holder", event, f"is saved on {holder}")
