@@ -34,6 +34,11 @@ A phone's IP bytes a second, in and out. Simulated, one seed for each workload. 
 
 No run after the change had a violation.
 
+## Routes of a phone
+
+A returning phone advertised each channel on each link two or three times, although no laptop would graft it. It now tells a laptop only if that has no cheaper route, and its parent once it accepts batches.
+The frames of a simulated reconnect with 50 channels fell from 87 and 90 KB to 77 (two seeds). A laptop that loses its own route needs one more round trip to use the phone's.
+
 ## Not built
 
 Archives in place of idle replicas. A returning follower visits every archive once, so it would link to three laptops for each channel instead of one. That gains only if the

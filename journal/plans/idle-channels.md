@@ -1,43 +1,24 @@
 # Idle channels: state and next steps
 
 Built: [covered channels](../decisions/covered-channels.md), [small channels](../decisions/small-channels.md), [aligned heartbeats](../decisions/aligned-heartbeats.md),
-[pushed revocations](../decisions/pushed-revocations.md), [shared saved lengths](../decisions/shared-saved-lengths.md), appended roster changes, and the two `direct-channels` workloads.
-
-## Figures
-
-Each is one run on a shared machine. A phone's bytes are IP bytes for each online second from t = 0, counted with `shared/research/patches/channels/1-traffic-attribution.patch`.
-The runs of 300 devices used `shared/tools/generate_direct_channels.py --seed 42 --duration-s 240`; the large one the project's generator, seed 4242, 120 s, on an earlier build.
-
-| Measure | Before | Now | Target |
-| --- | --- | --- | --- |
-| 300 devices, simulated: a phone's KB/s in / out; excess p99 | 241 / 143 | 0.93 / 1.38; 1.1 s | 1.5; 2 s |
-| 5,000 devices, simulated | | **1.62 / 1.90; 3.0 s** | The same |
-| 300 devices with the busy channels, against no direct or job channels: excess p50, p90, worst of 38 | | 1.10, **1.38**, 1.63 against 0.98, 1.07, 3.97 | Within 15% |
-| 50 idle open channels, KB a minute | 28 to 59 | 7.8 | 22 |
-| Their reconnect, KB | 128 | **103** | 75 |
-| Radio wake-ups a minute, five links | 26, 38 | 16 | 20 |
-| `idle_direct_rooms`, KB a minute | 490 to 789 | 8 | 92 |
-| `many_direct_rooms`, KB a post | 35.7, 44.5 | 4.5 | 20 |
-| `many_revocations`, MB | 18 | 1.0 | 2.3 |
-| `many_channels_slow_downlink`, s | 54 to 66 | 15 | 60 |
-
-No simulation of these workloads had a violation, nor had two with faults: a third of the laptops vanishing, and a partition, pauses, kills and unfollows among 150 devices.
+[pushed revocations](../decisions/pushed-revocations.md), [shared saved lengths](../decisions/shared-saved-lengths.md), [sharded directories](../decisions/sharded-directories.md),
+[display names](../decisions/display-names.md), [the rejection of replayed roots](../bugs/network/beacon-replay.md) and [finer comparisons of statements](../bugs/private/roster-change-floods-links.md).
+The current figures are in [the performance page](../../docs/performance.md#many-small-channels). A phone's bytes there are IP bytes for each online second from t = 0, counted with a
+diagnostic patch of the simulator (`shared/research/patches/channels/1-traffic-attribution.patch`).
 
 ## Next, by size
 
-1. **Returns in a large fleet.** A directory's route goes through its root, so each laptop of a small channel costs a phone several transit handshakes. At 5,000 devices those are half
-   of its handshakes, and probably the slow returns. Store each channel's last laptops, or let the directory's reply name a public member that can broker them.
-   The first upload of histories, 0.38 KB/s, is the workload's: it cannot preload replicas. Contact lists are 0.2 KB/s, and could omit channels above 8.
-2. **One digest for each link: not built.** In a simulated reconnect of 84 KB of frames, statuses are 18 KB, routes 17, heads 14 and beacons 19. All but the beacons open the same
-   channel on three links. Cheap parts: a phone's `laptopPeerCount` and `acceptsBatches` each resend a frame for every channel and link (11 KB).
-3. **Display names: not built**, so `named_authors_exhaust_heap` was not run and should still fail. Its seeder needs 4dfb187f's jar. By reading, a name statement takes 430 bytes in `StateMap`
-   and 720 in `StatementSet`. Decoding on demand would leave about 740, or 300 MB for that case. A real fix keeps one certificate for each device on disk, outside the statement sets.
-4. **Directories are not sharded.** They are full at about 9,700 such devices, and then answer "inconclusive". A scope for each shard would add a beacon to every heartbeat;
-   a root that delegates ranges of channel ids to neighbors would not. The 60,000-device simulation was not run: 5,000 devices took 10 minutes on three threads.
-5. **Small channels make busy ones dearer.** A post repeats its author's 34 dependencies, so pushes grow from 13.8 to 20.1 KB/s. Comparisons of statements grow from 0.5 to 3.4 KB/s,
-   partly because a statement of saved lengths lists all of its author's feeds. At 300 devices each of a phone's 15 links also shares the busy channels, and brings their announcements.
-6. **Replayed beacons** (`BeaconReplayTest`'s expected failure) are open. A sketch: a member whose searches get no reply floods a nonce, and the root must sign it into a new certificate
-   within 8 s or expire. The difficulty is a faulty member that keeps all others busy with recorded nonces.
-7. **An all-hands channel's digest** is unchanged.
-8. **Roster changes** append to their file (`RosterFilesTest`). The 250th change was not measured on real processes, and its transfer still lists up to 48 statements.
-9. Random histories and random fault runs give a device at most a few channels, so they do not reach the rules for members with more than 8 or 32.
+1. **The cold start of 60,000 devices** takes about 100 s. Meanwhile a laptop makes 3.2 transit offers a second for 0.4 links, so routes have about 8 hops, against 1 at 3,000 devices.
+   The cause is not traced. The run preceded the root monitor. It costs 6 CPU hours; 3,000 devices cost 14 CPU minutes and do not show it. `direct-channels` with 20,000 devices was not run.
+2. **Returns at 5,000 devices: excess p99 2.6 s.** My guess was the length of the directories' routes. [A patch](idle-channels-shortcuts.patch) lets each member that forwards a reply shorten them.
+   It halves the transit handshakes in its test (40 to 22), but at 5,000 devices only lowers a phone's from 0.09 to 0.07 a second. The p99 stayed (2.61 and 2.62 s; one run each, with other
+   commits between them), so it is not applied. It may matter for item 1. Next, trace d1693 of seed 7004, which is slow in both runs; half of the slowest are symmetric.
+3. **A phone sends 2.2 KB/s there.** Frames are 1.2 KB/s, of which 0.4 is the first upload of histories, which the workload cannot preload. It sends 15.5 packets a second and receives 8.3;
+   the difference is not attributed, and may be punches. It receives 0.5 KB/s of heartbeats and 0.2 of contact lists.
+4. **One digest for each link: not built.** A phone's routes to laptops were dropped instead, which lowered a simulated reconnect's frames from 87 and 90 KB to 77. Left: statuses 20 KB, beacons 18,
+   heads 14, routes 6, greetings, views and tickets 16. A status that omits unchanged hashes would save 4 KB, and no reply to crossing openings with equal hashes 5 (calculated).
+   A digest alone does not replace the statuses, which have each end's state.
+5. **Small channels make busy ones dearer.** A post repeats its author's 34 dependencies, and each of a phone's links brings the busy channels' announcements.
+6. **An all-hands channel's digest** is unchanged. A requester that splits its small differing parts into single heads would lower 1.2 MB to about 0.85 (calculated).
+7. **Roster changes** write more once the grants fill their quota. Record a removal in the roster file by its fingerprint. Measure a roster whose members have all followed.
+8. Random histories and random fault runs give a device at most a few channels and no name, so they reach neither shards nor the rules for members with more than 8 or 32.

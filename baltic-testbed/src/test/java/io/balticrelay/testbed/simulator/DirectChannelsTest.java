@@ -7,8 +7,10 @@ import static io.balticrelay.testbed.simulator.Simulations.runUntil;
 import static io.balticrelay.testbed.simulator.Simulations.sumCounter;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.balticrelay.protocol.broadcast.RouteFrame;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.overlay.NatType;
+import io.balticrelay.protocol.wire.Frame;
 import io.balticrelay.testbed.workload.Event;
 import java.util.ArrayList;
 import java.util.List;
@@ -55,6 +57,31 @@ class DirectChannelsTest {
       assertThat(sumCounter(simulation, "replicas_refused")).isZero();
       finishCleanly(simulation);
     }
+  }
+
+  @Test
+  void returningPhoneAdvertisesEachChannelsRouteOnlyToItsParent() {
+    Scenario scenario = new Scenario("routes", 1, 40);
+    String[] names =
+        IntStream.range(0, 20).mapToObj(index -> "room" + index).toArray(String[]::new);
+    scenario.addLaptop(NatType.PUBLIC, names);
+    scenario.addLaptop(NatType.CONE, names);
+    scenario.addLaptop(NatType.CONE, names);
+    int phone = Simulations.addOfflinePhone(scenario, names);
+    scenario.addOnline(1, phone, Event.Disk.INTACT);
+    List<Frame> routes = new ArrayList<>();
+    try (Simulation simulation = createSimulation(scenario)) {
+      simulation.setInterceptor(
+          (sender, receiver, frame) -> {
+            if (sender == phone && frame instanceof RouteFrame) {
+              routes.add(frame);
+            }
+            return 0;
+          });
+      finishCleanly(simulation);
+    }
+
+    assertThat(routes.size()).as("route frames").isBetween(1, names.length);
   }
 
   private static long countMessages(Simulation simulation, int device, ChannelId channel) {
