@@ -21,12 +21,5 @@ Costs and limits:
 - A branch without timestamps that a store has already hidden stays hidden until `since` is 0.
 - The simulator's log and `FakeLog` still serve every copy.
 
-## Open
-| Seeds | What is known |
-| --- | --- |
-| 7, `false_pruned` | Reproduced, but not traced. 71, 219 and 285 were not run. |
-| 69, 86, 158 | No violation at b9538049, even without these fixes, so there was no failure to trace. 69 had the conditions of 235, and may have had its cause. |
-
-## Test results
-`DiskLogContractTest`, `ForkTest` and `HiddenBranchTest` of the store, `HistoryOrderTest`, `BudgetTest` and `ExcludedHistoryTest` pass (77 tests).
-The whole suites and the 300 seeds were not run, so the README's known issue is unchanged.
+## The other seeds
+The `false_pruned` seeds, and probably 69, are in [the entry on evicted positions](evicted-acknowledgement.md). Seed 86 is in [the one on surviving cursors](surviving-cursor.md).

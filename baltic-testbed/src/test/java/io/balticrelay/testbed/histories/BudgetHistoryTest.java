@@ -13,6 +13,7 @@ import io.balticrelay.protocol.broadcast.GossipFrame;
 import io.balticrelay.protocol.channel.FetchPriority;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.message.Dependency;
+import io.balticrelay.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -75,10 +76,33 @@ class BudgetHistoryTest {
 
   @Test
   void cursorThatSurvivesLossOfStoreIsToldOfPrunedFeed() throws IOException {
+    applyRetention();
+
+    assertCursorIsToldOfFeedPrunedBeforeLossOfStore();
+  }
+
+  @Test
+  @ExpectedFailure("a gap adds nothing to the prefix hash, so the new one passes for the old one")
+  void cursorBehindEarlierGapIsToldOfPrunedFeed() throws IOException {
+    applyRetention();
+    phone.closeProcess();
+    postAndRead(author, 1, author);
+    skipHours(48);
+    phone.bringOnline();
+    world.runFor(30_000);
+
+    assertCursorIsToldOfFeedPrunedBeforeLossOfStore();
+  }
+
+  private void applyRetention() {
     channel.recordPolicy(1);
     String policy = RetentionPolicies.signPolicy(world.authority, channel.name, 1, 1);
     world.awaitResult(author.getNode().applyRetention(channel.name, policy));
     world.runFor(30_000);
+  }
+
+  /** The reader has had only the phone's own posts, which reach the peers late and so are kept. */
+  private void assertCursorIsToldOfFeedPrunedBeforeLossOfStore() throws IOException {
     phone.application.followChannel(channel, FetchPriority.ON_DEMAND, 0);
     phone.setDisconnected(true);
     postAndRead(phone, 2, phone);
