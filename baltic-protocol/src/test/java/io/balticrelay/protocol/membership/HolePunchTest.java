@@ -13,6 +13,7 @@ import io.balticrelay.protocol.overlay.NatType;
 import io.balticrelay.protocol.port.MappingLease;
 import io.balticrelay.protocol.port.UplinkStatus;
 import io.balticrelay.protocol.signaling.PunchFrame;
+import io.balticrelay.protocol.wire.Frame;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -227,8 +228,13 @@ class HolePunchTest {
     exhaustLease(laptop);
     first.isRunning = false;
     TestMember second = addMember(SYMMETRIC);
+    List<Frame> proposals = new ArrayList<>();
+    network.frameFilter =
+        (sender, frame) ->
+            sender != second || !(frame instanceof PunchFrame) || proposals.add(frame);
 
     runCatchUp(second, 28);
+    assertThat(proposals).hasSizeBetween(6, 14);
     assertThat(second.transport.startedPunches).isEmpty();
     runCatchUp(second, 6);
 
