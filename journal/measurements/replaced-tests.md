@@ -2035,3 +2035,9 @@ which would have removed the script's trigger. Their size and number, the times 
 
 It required a post without any mark while the author's tombstones were unreadable, which lets a retry be delivered twice. It now requires exactly the mark of a possible repeat then,
 and exactly that of a repeat afterwards, instead of any mark. Its faults and times are unchanged.
+
+## The timing of birthday punches
+
+The cone end now probes at half the rate, and only after the symmetric end has tested its sockets. `BirthdayPuncherTest` therefore expects 96 probes in 99 ms instead of 160,
+and its stages start after the test's timeout of 1.2 s. Its limits on probes, sockets and descriptors are unchanged. A full NAT now ends the punch, so that case is its own test.
+In `HolePunchTest`, a punch starts after four one-way delays instead of three, and the rejections that replace all sources come two at a time.
