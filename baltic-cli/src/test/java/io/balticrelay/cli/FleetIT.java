@@ -42,7 +42,9 @@ class FleetIT {
 
   private static final String ALL_EVENT_TYPES =
       """
+      {"type":"put","t":0,"device":"c","channel":"crew","size":300000}
       {"type":"post","t":0,"device":"c","channel":"crew","size":1000}
+      {"type":"open","t":0,"device":"a","attachment":0}
       {"type":"snapshot","t":0.5,"device":"d"}
       {"type":"offline","t":1,"device":"e","mode":"graceful"}
       {"type":"post","t":1.2,"device":"e","channel":"crew","size":65536}
@@ -63,6 +65,7 @@ class FleetIT {
       {"type":"offline","t":5,"device":"e","mode":"silent"}
       {"type":"online","t":5.5,"device":"e"}
       {"type":"unfollow","t":6,"device":"b","channel":"side"}
+      {"type":"open","t":6,"device":"f","attachment":0}
       """;
 
   private static final String POSTS_AND_RETURN =
@@ -97,6 +100,11 @@ class FleetIT {
     assertThat(Files.readAllLines(directory.resolve("out/shard-0.trace.tsv")))
         .filteredOn(line -> line.contains("\tsaved\t"))
         .hasSize(3);
+    assertThat(Files.readAllLines(directory.resolve("out/shard-0.trace.tsv")))
+        .anyMatch(line -> line.contains("\tattachment_saved\t"))
+        .filteredOn(line -> line.contains("\tattachment_opened\t"))
+        .hasSize(2)
+        .allMatch(line -> line.endsWith("INTACT"));
     assertThat(readLastOffset("out/shard-0.trace.tsv", RETURNING_DEVICE))
         .isEqualTo(HISTORY_MESSAGE_COUNT + 3);
     assertThat(directory.resolve("out/data-0")).doesNotExist();

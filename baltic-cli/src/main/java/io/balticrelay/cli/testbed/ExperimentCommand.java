@@ -24,7 +24,7 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "experiment",
     description = "Run a built-in simulation.",
-    subcommands = {RandomFaultsCommand.class, PhotosCommand.class})
+    subcommands = RandomFaultsCommand.class)
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class ExperimentCommand {
   @Spec private CommandSpec spec;

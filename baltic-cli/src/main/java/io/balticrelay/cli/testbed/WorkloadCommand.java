@@ -7,6 +7,7 @@ import io.balticrelay.testbed.workload.Workload;
 import io.balticrelay.testbed.workload.WorkloadReader;
 import io.balticrelay.testbed.workload.WorkloadWriter;
 import io.balticrelay.testbed.workload.generator.GeneratorOptions;
+import io.balticrelay.testbed.workload.generator.PhotoTraffic;
 import io.balticrelay.testbed.workload.generator.WorkloadGenerator;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -85,6 +86,14 @@ public final class WorkloadCommand {
     boolean hasTextPayloads;
 
     @Option(
+        names = "--photos-within-s",
+        paramLabel = "W",
+        description =
+            "Attach 300 KB to a tenth of the posts. A tenth of the online followers open each"
+                + " within W seconds; with 0, as soon as they have the post.")
+    @Nullable Double openWindowSeconds;
+
+    @Option(
         names = {"-o", "--output"},
         required = true,
         paramLabel = "FILE",
@@ -99,6 +108,9 @@ public final class WorkloadCommand {
           WorkloadGenerator.generateWorkload(
               name,
               new GeneratorOptions(deviceCount, seed, duration, publicPercent, symmetricPercent));
+      if (openWindowSeconds != null) {
+        workload = PhotoTraffic.addPhotos(workload, openWindowSeconds);
+      }
       WorkloadWriter.writeWorkload(
           hasTextPayloads ? workload.withPayloadKind(PayloadKind.TEXT) : workload, outputFile);
       return printDescription(spec, workload);

@@ -48,6 +48,15 @@ public interface DeviceObserver {
   /** The node has acknowledged an own post as saved. Repeats are ignored. */
   void onPostSaved(long nowMicros, long postId, int[] holders);
 
+  /** The node has acknowledged the attachment of the own post {@code postId} as saved. */
+  void onAttachmentSaved(long nowMicros, long postId, int[] holders);
+
+  /** The app has read a post with an attachment. It precedes that {@link #onDelivered}. */
+  void onReferenceRead(long nowMicros, long postId, String reference);
+
+  /** The get of an {@code open} event has ended. */
+  void onAttachmentOpened(long nowMicros, long postId, OpenOutcome outcome);
+
   void onCaughtUpChanged(long nowMicros, int channel, boolean isCaughtUp);
 
   /**

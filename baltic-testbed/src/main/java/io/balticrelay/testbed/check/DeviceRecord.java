@@ -31,11 +31,24 @@ record DeviceRecord(
     List<MessageEvent> recoveries,
     List<Claim> claims,
     List<Link> links,
+    List<AttachmentEvent> attachmentEvents,
     Traffic traffic,
     Map<String, Long> counters) {
 
   /** A post that the node acknowledged as stored, and possibly as saved. */
   record OwnPost(int channel, int index, long savedMicros, List<Integer> holders) {}
+
+  /** What has happened to the attachment of a post. Only {@code SAVED} has holders. */
+  record AttachmentEvent(Type type, long postId, long timeMicros, List<Integer> holders) {
+    /** The last three are the {@link OpenOutcome}s. */
+    enum Type {
+      SAVED,
+      REFERENCE_READ,
+      INTACT,
+      CORRUPT,
+      TIMED_OUT
+    }
+  }
 
   /** A message and the time of its delivery. */
   record Delivery(int index, long timeMicros) {}

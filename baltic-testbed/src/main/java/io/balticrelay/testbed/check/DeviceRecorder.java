@@ -1,16 +1,20 @@
 package io.balticrelay.testbed.check;
 
+import io.balticrelay.testbed.check.DeviceRecord.AttachmentEvent;
 import io.balticrelay.testbed.check.DeviceRecord.Link;
 import io.balticrelay.testbed.check.DeviceRecord.OwnPost;
 import io.balticrelay.testbed.workload.DeviceState;
+import io.balticrelay.testbed.workload.Event;
 import io.balticrelay.testbed.workload.Micros;
 import io.balticrelay.testbed.workload.PostIds;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -18,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns one device's observations into its {@link DeviceRecord}. */
 final class DeviceRecorder implements DeviceObserver {
-  private static final int HOLDER_COUNT = 3;
+  static final int HOLDER_COUNT = 3;
 
   /** No handshake takes this long, so one that is pending without any link change has leaked. */
   private static final long MAX_PENDING_MICROS = 60 * Micros.SECOND;
@@ -30,6 +34,11 @@ final class DeviceRecorder implements DeviceObserver {
   private final DeviceStreamChecker deviceStream;
   private final List<Long> processStartTimes = new ArrayList<>();
   private final Map<Long, OwnPost> posts = new HashMap<>();
+  private final List<AttachmentEvent> attachmentEvents = new ArrayList<>();
+
+  /** The posts whose attachments this device opens, until it has read their references. */
+  private final Set<Long> awaitedPostIds = new HashSet<>();
+
   private final List<Link> links = new ArrayList<>();
   private final Map<Integer, Link> openLinks = new TreeMap<>();
   private final Map<String, Long> processCounters = new HashMap<>();
@@ -47,6 +56,11 @@ final class DeviceRecorder implements DeviceObserver {
         IntStream.of(channels)
             .mapToObj(channel -> new StreamRecorder(context, channel))
             .toArray(StreamRecorder[]::new);
+    for (Event event : context.workload().getEvents(context.device())) {
+      if (event instanceof Event.Open open) {
+        awaitedPostIds.add(open.postId());
+      }
+    }
   }
 
   @Override
@@ -102,13 +116,7 @@ final class DeviceRecorder implements DeviceObserver {
     if (nowMicros > endMicros || (known != null && known.savedMicros() != Micros.NEVER)) {
       return;
     }
-    List<Integer> others =
-        IntStream.of(holders)
-            .filter(holder -> holder >= 0 && holder != context.device())
-            .distinct()
-            .sorted()
-            .boxed()
-            .toList();
+    List<Integer> others = listOtherHolders(holders);
     OwnPost post = createPost(postId, nowMicros, others);
     posts.put(postId, post);
     if (others.size() < HOLDER_COUNT) {
@@ -120,6 +128,39 @@ final class DeviceRecorder implements DeviceObserver {
               + " is saved with "
               + others.size()
               + " other holders");
+    }
+  }
+
+  private List<Integer> listOtherHolders(int[] holders) {
+    return IntStream.of(holders)
+        .filter(holder -> holder >= 0 && holder != context.device())
+        .distinct()
+        .sorted()
+        .boxed()
+        .toList();
+  }
+
+  @Override
+  public void onAttachmentSaved(long nowMicros, long postId, int[] holders) {
+    addAttachmentEvent(AttachmentEvent.Type.SAVED, postId, nowMicros, listOtherHolders(holders));
+  }
+
+  @Override
+  public void onReferenceRead(long nowMicros, long postId, String reference) {
+    if (awaitedPostIds.remove(postId)) {
+      addAttachmentEvent(AttachmentEvent.Type.REFERENCE_READ, postId, nowMicros, List.of());
+    }
+  }
+
+  @Override
+  public void onAttachmentOpened(long nowMicros, long postId, OpenOutcome outcome) {
+    addAttachmentEvent(AttachmentEvent.Type.valueOf(outcome.name()), postId, nowMicros, List.of());
+  }
+
+  private void addAttachmentEvent(
+      AttachmentEvent.Type type, long postId, long nowMicros, List<Integer> holders) {
+    if (nowMicros <= endMicros) {
+      attachmentEvents.add(new AttachmentEvent(type, postId, nowMicros, holders));
     }
   }
 
@@ -242,6 +283,7 @@ final class DeviceRecorder implements DeviceObserver {
         Stream.of(streams).flatMap(stream -> stream.forks.recoveries.stream()).toList(),
         Stream.of(streams).flatMap(stream -> stream.claims.finishClaims().stream()).toList(),
         links,
+        attachmentEvents,
         context.traffic(),
         counters);
   }

@@ -58,6 +58,11 @@ public enum Finding {
   /** A follower left without a message that was posted in its session and saved 5 s earlier. */
   UNDELIVERED_LIVE_MESSAGE(Category.CENSORED_SAMPLE),
 
+  /** An attachment was not saved before its author left or the run ended. */
+  UNSAVED_ATTACHMENT(Category.CENSORED_SAMPLE),
+  /** An open timed out without a reachable holder, or its reader left or the run ended first. */
+  UNOPENED_ATTACHMENT(Category.CENSORED_SAMPLE),
+
   /** A node reported {@code caughtUp} over a second before its backlog was complete. */
   PREMATURE_CAUGHT_UP(Category.STATISTIC);
 

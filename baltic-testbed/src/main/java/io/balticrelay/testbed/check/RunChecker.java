@@ -27,13 +27,18 @@ public final class RunChecker {
     IsolationChecker isolation = new IsolationChecker(run);
     isolation.checkRun();
     Backlogs backlogs = new Backlogs(run);
-    checkSessions(run, backlogs, isolation);
+    HolderAvailability availability = new HolderAvailability(run, isolation);
+    checkSessions(run, backlogs, isolation, availability);
+    AttachmentChecker attachments = new AttachmentChecker(run, availability);
+    attachments.checkRun();
     return new RunResult(
         workload,
         run.getFindings(),
         run.summary.liveLatency,
         new CatchUpMeter(run, backlogs).measureReturns(),
         PostChecker.checkPosts(run),
+        attachments.saves,
+        attachments.opens,
         isolation.joinIsolations,
         isolation.faultIsolations,
         isolation.exemptIsolations,
@@ -43,8 +48,10 @@ public final class RunChecker {
   }
 
   private static void checkSessions(
-      MergedRecord run, Backlogs backlogs, IsolationChecker isolation) {
-    HolderAvailability availability = new HolderAvailability(run, isolation);
+      MergedRecord run,
+      Backlogs backlogs,
+      IsolationChecker isolation,
+      HolderAvailability availability) {
     ClaimChecker claimChecker = new ClaimChecker(run, backlogs, availability);
     ProgressChecker progressChecker = new ProgressChecker(run, backlogs, isolation);
     CapacityModel capacity = new CapacityModel(run, backlogs, availability);

@@ -21,6 +21,8 @@ public record RunResult(
     LiveLatency liveLatency,
     List<CatchUp> catchUps,
     List<Interval> saves,
+    List<Interval> attachmentSaves,
+    List<Interval> attachmentOpens,
     List<Interval> joinIsolations,
     List<Interval> faultIsolations,
     List<Interval> exemptIsolations,

@@ -62,6 +62,13 @@ final class SummaryDecoder {
             () ->
                 new DeviceRecord.Link(
                     readInt(), readTime(), readTime(), readTime(), readList(this::readInt))),
+        readList(
+            () ->
+                new DeviceRecord.AttachmentEvent(
+                    reader.readEnum(DeviceRecord.AttachmentEvent.Type.values()),
+                    reader.readLong(),
+                    readTime(),
+                    readList(this::readInt))),
         Traffic.readFrom(reader),
         readCounters());
   }

@@ -12,7 +12,7 @@ import java.util.function.Consumer;
 
 /** Writes a {@link ShardSummary}. Times and indexes are differences, which compress well. */
 final class SummaryEncoder {
-  static final int FORMAT_VERSION = 3;
+  static final int FORMAT_VERSION = 4;
   static final long TIME_UNIT_MICROS = 1_000;
 
   private final WireWriter writer;
@@ -79,6 +79,14 @@ final class SummaryEncoder {
           writeTime(link.downMicros());
           writeTime(link.lastFrameMicros());
           writeList(link.channels(), channel -> writeNumber(channel));
+        });
+    writeList(
+        device.attachmentEvents(),
+        event -> {
+          writer.writeByte(event.type().ordinal());
+          writer.writeLong(event.postId());
+          writeTime(event.timeMicros());
+          writeList(event.holders(), holder -> writeNumber(holder));
         });
     device.traffic().writeTo(writer);
     writeList(device.counters().keySet(), this::writeText);

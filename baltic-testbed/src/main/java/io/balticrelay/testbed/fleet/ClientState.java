@@ -17,6 +17,9 @@ final class ClientState extends PartialObserver {
   private final Map<Integer, Position> positionsByChannel = new HashMap<>();
   private final List<Command.Post> posts = new ArrayList<>();
   private final Set<Long> savedPostIds = new HashSet<>();
+  private final Map<Long, String> referencesByPostId = new HashMap<>();
+  private final List<Long> putPostIds = new ArrayList<>();
+  private final Set<Long> savedPutPostIds = new HashSet<>();
   private Cursor deviceStreamCursor = Cursor.START;
   private long deviceStreamMicros;
   private long deviceStreamPostId = -1;
@@ -53,6 +56,31 @@ final class ClientState extends PartialObserver {
   @Override
   public synchronized void onPostSaved(long nowMicros, long postId, int[] holders) {
     savedPostIds.add(postId);
+  }
+
+  @Override
+  public synchronized void onAttachmentSaved(long nowMicros, long postId, int[] holders) {
+    savedPutPostIds.add(postId);
+  }
+
+  @Override
+  public synchronized void onReferenceRead(long nowMicros, long postId, String reference) {
+    referencesByPostId.put(postId, reference);
+  }
+
+  /** Returns an empty text if the post has not been read. */
+  synchronized String findReference(long postId) {
+    return referencesByPostId.getOrDefault(postId, "");
+  }
+
+  synchronized void addPut(long postId) {
+    putPostIds.add(postId);
+  }
+
+  /** Returns the posts of the own attachments whose {@code saved} the client has not seen. */
+  synchronized List<Long> getUnsavedPuts() {
+    putPostIds.removeAll(savedPutPostIds);
+    return List.copyOf(putPostIds);
   }
 
   synchronized void setInitialOffset(int channel, long offset) {

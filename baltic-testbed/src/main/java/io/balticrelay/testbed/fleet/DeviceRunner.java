@@ -11,6 +11,7 @@ import io.balticrelay.testbed.workload.Workload;
 import java.io.IOException;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -93,6 +94,12 @@ final class DeviceRunner {
       Command.Post command = new Command.Post(post.channel(), post.postId(), post.size());
       client.addPost(command);
       sendCommand(command);
+    } else if (event instanceof Event.Put put) {
+      client.addPut(put.postId());
+      sendCommand(new Command.Put(put.channel(), put.postId(), put.size()));
+    } else if (event instanceof Event.Open open) {
+      int size = Objects.requireNonNull(workload.findPut(open.postId())).size();
+      sendCommand(new Command.Open(open.postId(), size, client.findReference(open.postId())));
     } else if (event instanceof Event.Offline offline) {
       goOffline(offline.mode());
     } else if (event instanceof Event.Online online) {
@@ -209,6 +216,9 @@ final class DeviceRunner {
             priorityChannel,
             readsDeviceStream() ? client.getDeviceStreamCursor() : null,
             client.getUnsavedPosts()));
+    for (long postId : client.getUnsavedPuts()) {
+      sendCommand(new Command.AwaitAttachment(postId, client.findReference(postId)));
+    }
   }
 
   /**

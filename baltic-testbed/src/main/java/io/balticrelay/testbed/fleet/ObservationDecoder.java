@@ -5,6 +5,7 @@ import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.testbed.check.DeviceObserver;
+import io.balticrelay.testbed.check.OpenOutcome;
 import io.balticrelay.testbed.fleet.child.ObservationType;
 import io.balticrelay.testbed.workload.Workload;
 import java.nio.ByteBuffer;
@@ -62,6 +63,13 @@ final class ObservationDecoder {
         case POST_STORED -> observer.onPostStored(time, reader.readLong());
         case POST_SAVED ->
             observer.onPostSaved(time, reader.readLong(), readIndexes(reader, this::readDevice));
+        case ATTACHMENT_SAVED ->
+            observer.onAttachmentSaved(
+                time, reader.readLong(), readIndexes(reader, this::readDevice));
+        case REFERENCE_READ -> observer.onReferenceRead(time, reader.readLong(), readText(reader));
+        case ATTACHMENT_OPENED ->
+            observer.onAttachmentOpened(
+                time, reader.readLong(), reader.readEnum(OpenOutcome.values()));
         case CAUGHT_UP_CHANGED ->
             observer.onCaughtUpChanged(time, readChannel(reader), reader.readBoolean());
         case FIRST_STATUS ->
@@ -78,10 +86,7 @@ final class ObservationDecoder {
                 reader.readVarint());
         case FRAMES_RECEIVED -> observer.onFramesReceived(time, readDevice(reader));
         case UNTICKETED_LINK -> observer.onUnticketedLink(time, readDevice(reader));
-        case COUNTER ->
-            observer.onCounter(
-                StandardCharsets.UTF_8.decode(reader.readBuffer(MAX_ITEM_COUNT)).toString(),
-                reader.readLong());
+        case COUNTER -> observer.onCounter(readText(reader), reader.readLong());
         case ABORTED -> onAborted.accept(device);
       }
     }
@@ -99,6 +104,10 @@ final class ObservationDecoder {
           reader.readLong(),
           readIndex(reader) - 1);
     }
+  }
+
+  private static String readText(WireReader reader) {
+    return StandardCharsets.UTF_8.decode(reader.readBuffer(MAX_ITEM_COUNT)).toString();
   }
 
   private static int readIndex(WireReader reader) {

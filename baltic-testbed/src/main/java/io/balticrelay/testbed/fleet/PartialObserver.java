@@ -1,6 +1,7 @@
 package io.balticrelay.testbed.fleet;
 
 import io.balticrelay.testbed.check.DeviceObserver;
+import io.balticrelay.testbed.check.OpenOutcome;
 
 /** An observer that ignores every observation whose method a subclass does not override. */
 public class PartialObserver implements DeviceObserver {
@@ -26,6 +27,15 @@ public class PartialObserver implements DeviceObserver {
 
   @Override
   public void onPostSaved(long nowMicros, long postId, int[] holders) {}
+
+  @Override
+  public void onAttachmentSaved(long nowMicros, long postId, int[] holders) {}
+
+  @Override
+  public void onReferenceRead(long nowMicros, long postId, String reference) {}
+
+  @Override
+  public void onAttachmentOpened(long nowMicros, long postId, OpenOutcome outcome) {}
 
   @Override
   public void onCaughtUpChanged(long nowMicros, int channel, boolean isCaughtUp) {}

@@ -1,6 +1,7 @@
 package io.balticrelay.testbed.fleet;
 
 import io.balticrelay.testbed.check.DeviceObserver;
+import io.balticrelay.testbed.check.OpenOutcome;
 import io.balticrelay.testbed.workload.Micros;
 import java.io.PrintWriter;
 import java.util.Arrays;
@@ -72,6 +73,21 @@ final class TraceWriter implements DeviceObserver {
   @Override
   public void onPostSaved(long nowMicros, long postId, int[] holders) {
     writeLine(nowMicros, "saved", postId, Arrays.toString(holders));
+  }
+
+  @Override
+  public void onAttachmentSaved(long nowMicros, long postId, int[] holders) {
+    writeLine(nowMicros, "attachment_saved", postId, Arrays.toString(holders));
+  }
+
+  @Override
+  public void onReferenceRead(long nowMicros, long postId, String reference) {
+    writeLine(nowMicros, "reference", postId, reference);
+  }
+
+  @Override
+  public void onAttachmentOpened(long nowMicros, long postId, OpenOutcome outcome) {
+    writeLine(nowMicros, "attachment_opened", postId, outcome);
   }
 
   @Override

@@ -24,6 +24,8 @@ public final class Report {
           "live_delivery_ms",
           "healthy_live_delivery_ms",
           "save_ms",
+          "attachment_save_ms",
+          "attachment_open_ms",
           "isolation_s");
 
   static final List<String> RATIOS =
@@ -43,6 +45,8 @@ public final class Report {
           "unsaved_post_count",
           "interrupted_save_count",
           "undelivered_live_message_count",
+          "unsaved_attachment_count",
+          "unopened_attachment_count",
           "premature_caught_up_count");
 
   private static final ObjectMapper MAPPER = new ObjectMapper();

@@ -101,6 +101,10 @@ final class ReportJson {
         Measures.formatWithCurve(result.liveLatency().mergePhases(first, end, true), MILLISECONDS));
     node.set("save_ms", formatLengths(result.saves().stream(), span, MILLISECONDS));
     node.set(
+        "attachment_save_ms", formatLengths(result.attachmentSaves().stream(), span, MILLISECONDS));
+    node.set(
+        "attachment_open_ms", formatLengths(result.attachmentOpens().stream(), span, MILLISECONDS));
+    node.set(
         "isolation_s",
         formatLengths(
             Stream.concat(result.joinIsolations().stream(), result.faultIsolations().stream()),

@@ -4,6 +4,7 @@ import io.balticrelay.testbed.check.DeviceObserver;
 import io.balticrelay.testbed.simulator.disk.StoredMessage;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongConsumer;
 
 /** A channel's messages in one store's delivery order, and the application's position in them. */
 final class DeliveryStream {
@@ -41,10 +42,11 @@ final class DeliveryStream {
     return copy;
   }
 
-  void open(long nowMicros, DeviceObserver observer, Directory directory) {
+  void open(
+      long nowMicros, DeviceObserver observer, Directory directory, LongConsumer postListener) {
     isOpen = true;
     observer.onStreamOpened(nowMicros, channel, readOffset, readPostId, messageCount);
-    readMessages(nowMicros, observer, directory);
+    readMessages(nowMicros, observer, directory, postListener);
   }
 
   void close() {
@@ -56,11 +58,16 @@ final class DeliveryStream {
     messageCount++;
   }
 
-  /** Reports the unread messages, if the stream is open. */
-  void readMessages(long nowMicros, DeviceObserver observer, Directory directory) {
+  /**
+   * Reports the unread messages, if the stream is open, and passes their ids to {@code
+   * postListener}.
+   */
+  void readMessages(
+      long nowMicros, DeviceObserver observer, Directory directory, LongConsumer postListener) {
     while (isOpen && readOffset < messageCount) {
       StoredMessage message = getMessage(++readOffset);
       readPostId = message.getPost().id();
+      postListener.accept(readPostId);
       observer.onDelivered(
           nowMicros,
           channel,

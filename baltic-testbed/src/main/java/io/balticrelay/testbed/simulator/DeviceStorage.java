@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,10 @@ final class DeviceStorage implements DeliveryListener {
   }
 
   private final DeviceContext context;
+
+  /** Takes the id of each post that the app reads in a channel's stream. */
+  private final LongConsumer postListener;
+
   private final boolean keepsReadMessages;
   private final boolean readsDeviceStream;
 
@@ -41,7 +46,8 @@ final class DeviceStorage implements DeliveryListener {
   private @Nullable Contents snapshot;
   private @Nullable SimulatedDeviceStream deviceStream;
 
-  DeviceStorage(DeviceContext context) {
+  DeviceStorage(DeviceContext context, LongConsumer postListener) {
+    this.postListener = postListener;
     this.context = context;
     Directory directory = context.directory();
     int device = context.device().index();
@@ -102,7 +108,8 @@ final class DeviceStorage implements DeliveryListener {
   }
 
   void openStream(int channel) {
-    getStream(channel).open(context.getTimeMicros(), context.observer(), context.directory());
+    getStream(channel)
+        .open(context.getTimeMicros(), context.observer(), context.directory(), postListener);
     setMerged(channel, true);
   }
 
@@ -130,7 +137,8 @@ final class DeviceStorage implements DeliveryListener {
     if (channel != null) {
       DeliveryStream stream = getStream(channel);
       stream.add(message);
-      stream.readMessages(context.getTimeMicros(), context.observer(), context.directory());
+      stream.readMessages(
+          context.getTimeMicros(), context.observer(), context.directory(), postListener);
       if (deviceStream != null) {
         deviceStream.readMessages();
       }

@@ -23,6 +23,15 @@ public sealed interface Event {
   record Post(long timeMicros, int device, int channel, int size, long postId)
       implements DeviceEvent {}
 
+  /**
+   * The app puts {@code size} seeded bytes. The next event, post {@code postId}, has the reference.
+   */
+  record Put(long timeMicros, int device, int channel, int size, long postId)
+      implements DeviceEvent {}
+
+  /** The app gets the attachment of the post {@code postId}, as soon as it has read that post. */
+  record Open(long timeMicros, int device, long postId) implements DeviceEvent {}
+
   /** The device leaves. */
   record Offline(long timeMicros, int device, OfflineMode mode) implements DeviceEvent {}
 

@@ -35,6 +35,7 @@ public final class Workload {
   private final List<Device> publicDevices;
   private final Map<Integer, List<History>> historiesByChannel = new HashMap<>();
   private final Map<Integer, List<Event.Post>> postsByChannel = new HashMap<>();
+  private final Map<Long, Event.Put> putsByPostId = new HashMap<>();
   private final Map<Integer, List<Event.DeviceEvent>> eventsByDevice = new HashMap<>();
   private final Map<String, List<Integer>> devicesBySite = new HashMap<>();
   private final AtomicReferenceArray<@Nullable ChannelMessages> messagesByChannel;
@@ -68,6 +69,8 @@ public final class Workload {
       }
       if (event instanceof Event.Post post) {
         addToGroup(postsByChannel, post.channel(), post);
+      } else if (event instanceof Event.Put put) {
+        putsByPostId.put(put.postId(), put);
       }
     }
     partitions = new PartitionTimeline(events, devices.size());
@@ -77,6 +80,10 @@ public final class Workload {
 
   private static <T> void addToGroup(Map<Integer, List<T>> groups, int key, T item) {
     groups.computeIfAbsent(key, unused -> new ArrayList<>()).add(item);
+  }
+
+  public Header getHeader() {
+    return header;
   }
 
   public String getName() {
@@ -194,6 +201,11 @@ public final class Workload {
         + " (t="
         + Micros.toSeconds(messages.getTimeMicros(index))
         + ")";
+  }
+
+  /** Returns the put whose reference the post {@code postId} has, or null. */
+  public Event.@Nullable Put findPut(long postId) {
+    return putsByPostId.isEmpty() ? null : putsByPostId.get(postId);
   }
 
   public PostIds getPostIds() {

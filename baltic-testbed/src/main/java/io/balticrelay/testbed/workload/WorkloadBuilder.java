@@ -2,6 +2,7 @@ package io.balticrelay.testbed.workload;
 
 import static io.balticrelay.testbed.workload.Checks.requireValid;
 
+import io.balticrelay.protocol.attachment.AttachmentId;
 import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
 import java.util.ArrayList;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Assembles a workload in file order: devices, then history, then events. A method that would make
@@ -24,6 +26,9 @@ public final class WorkloadBuilder {
   private static final long MAX_MESSAGE_COUNT = 100_000_000;
   private static final long MAX_DURATION_MICROS = 7 * 86_400 * Micros.SECOND;
 
+  /** Leaves room for the reference that precedes the payload on real nodes. */
+  public static final int MAX_REFERRING_POST_BYTES = 65_000;
+
   private final Workload.Header header;
   private final PostIds postIds;
   private final List<Device> devices = new ArrayList<>();
@@ -34,6 +39,8 @@ public final class WorkloadBuilder {
   private final List<Integer> messageCounts = new ArrayList<>();
   private final List<History> histories = new ArrayList<>();
   private final List<Event> events = new ArrayList<>();
+  private final List<Event.Put> puts = new ArrayList<>();
+  private final Set<List<Integer>> devicesAndOpenedAttachments = new HashSet<>();
   private final BitSet devicesWithSnapshot = new BitSet();
   private long totalMessageCount;
 
@@ -157,6 +164,36 @@ public final class WorkloadBuilder {
     return addEvent(new Event.Post(timeMicros, device, channel, size, postId));
   }
 
+  /** Adds a put, which {@link #addPost} must follow. */
+  public WorkloadBuilder addPut(long timeMicros, int device, int channel, int size) {
+    requireValid(
+        size >= 0 && size <= AttachmentId.MAX_BYTES,
+        "size must be from 0 to %d, got %d",
+        AttachmentId.MAX_BYTES,
+        size);
+    long postId = postIds.getPostId(channel, messageCounts.get(channel));
+    puts.add(new Event.Put(timeMicros, device, channel, size, postId));
+    return addEvent(puts.get(puts.size() - 1));
+  }
+
+  /** Adds an open of the put with the index {@code attachment}, in file order. */
+  public WorkloadBuilder addOpen(long timeMicros, int device, int attachment) {
+    requireValid(
+        attachment >= 0 && attachment < puts.size(),
+        "attachment must be the index of one of the %d earlier puts, got %d",
+        puts.size(),
+        attachment);
+    Event.Put put = puts.get(attachment);
+    String id = devices.get(device).id();
+    requireFollower(getState(device), id, put.channel());
+    requireValid(
+        devicesAndOpenedAttachments.add(List.of(device, attachment)),
+        "device \"%s\" has already opened attachment %d",
+        id,
+        attachment);
+    return addEvent(new Event.Open(timeMicros, device, put.postId()));
+  }
+
   /** Adds a return, which starts the process if it is not running. */
   public WorkloadBuilder addOnline(long timeMicros, int device, Event.Disk disk) {
     return addOnline(timeMicros, device, disk, Event.Online.BUSIEST_CHANNEL);
@@ -170,8 +207,9 @@ public final class WorkloadBuilder {
             timeMicros, device, disk, !states.get(device).isRunning(), priorityChannel));
   }
 
-  /** Adds an event. {@link #addPost} and {@link #addOnline} compute the fields of those types. */
+  /** Adds an event. Posts, puts, opens and returns have methods that compute their fields. */
   public WorkloadBuilder addEvent(Event event) {
+    checkPutSuccessor(event);
     long earliest = events.isEmpty() ? 0 : events.get(events.size() - 1).timeMicros();
     requireValid(
         event.timeMicros() >= earliest && event.timeMicros() <= header.durationMicros(),
@@ -204,7 +242,26 @@ public final class WorkloadBuilder {
     return this;
   }
 
+  /** Takes null at the end of the events. */
+  private void checkPutSuccessor(@Nullable Event event) {
+    if (!events.isEmpty() && events.get(events.size() - 1) instanceof Event.Put put) {
+      requireValid(
+          event instanceof Event.Post post
+              && post.postId() == put.postId()
+              && post.device() == put.device()
+              && post.size() <= MAX_REFERRING_POST_BYTES,
+          "a put must be followed by a post of its device and channel, of at most %d bytes",
+          MAX_REFERRING_POST_BYTES);
+    }
+  }
+
+  private static void requireFollower(DeviceState state, String id, int channel) {
+    requireValid(
+        state.channels().contains(channel), "device \"%s\" does not follow the channel", id);
+  }
+
   public Workload build() {
+    checkPutSuccessor(null);
     requireValid(!devices.isEmpty(), "the workload has no device");
     return new Workload(
         header, devices, new ArrayList<>(channelIndexes.keySet()), histories, events);
@@ -222,6 +279,8 @@ public final class WorkloadBuilder {
 
   private void checkEvent(Event.DeviceEvent event, DeviceState state, String id) {
     if (event instanceof Event.Post
+        || event instanceof Event.Put
+        || event instanceof Event.Open
         || event instanceof Event.Follow
         || event instanceof Event.Unfollow
         || event instanceof Event.Pause) {
@@ -230,10 +289,7 @@ public final class WorkloadBuilder {
       requireValid(!state.isSuspended(), "device \"%s\" is suspended", id);
     }
     if (event instanceof Event.Post post) {
-      requireValid(
-          state.channels().contains(post.channel()),
-          "device \"%s\" does not follow the channel",
-          id);
+      requireFollower(state, id, post.channel());
     } else if (event instanceof Event.Resume) {
       requireValid(state.isPaused(), "device \"%s\" is not paused", id);
     } else if (event instanceof Event.Offline offline) {

@@ -131,6 +131,8 @@ public final class WorkloadReader {
       case "partition" -> builder.addEvent(readPartition(fields, builder));
       case "heal" -> builder.addEvent(new Event.Heal(fields.getMicros("t")));
       case "post",
+          "put",
+          "open",
           "offline",
           "online",
           "snapshot",
@@ -212,6 +214,9 @@ public final class WorkloadReader {
     switch (type) {
       case "post" ->
           builder.addPost(time, device, readChannel(fields, builder), fields.getInt("size"));
+      case "put" ->
+          builder.addPut(time, device, readChannel(fields, builder), fields.getInt("size"));
+      case "open" -> builder.addOpen(time, device, fields.getInt("attachment"));
       case "online" ->
           builder.addOnline(
               time,

@@ -9,7 +9,9 @@ import java.io.OutputStream;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +21,7 @@ public final class WorkloadWriter {
   private static final int MICROS_SCALE = 6;
 
   private final Workload workload;
+  private final Map<Long, Integer> attachmentIndexes = new HashMap<>();
 
   private WorkloadWriter(Workload workload) {
     this.workload = workload;
@@ -115,6 +118,11 @@ public final class WorkloadWriter {
     }
     if (event instanceof Event.Post post) {
       node.put("channel", getChannelName(post.channel())).put("size", post.size());
+    } else if (event instanceof Event.Put put) {
+      attachmentIndexes.put(put.postId(), attachmentIndexes.size());
+      node.put("channel", getChannelName(put.channel())).put("size", put.size());
+    } else if (event instanceof Event.Open open) {
+      node.put("attachment", attachmentIndexes.get(open.postId()));
     } else if (event instanceof Event.Offline offline) {
       node.put("mode", JsonFields.formatEnum(offline.mode()));
     } else if (event instanceof Event.Online online) {

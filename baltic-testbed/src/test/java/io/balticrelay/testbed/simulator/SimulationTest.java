@@ -3,11 +3,13 @@ package io.balticrelay.testbed.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.balticrelay.protocol.overlay.NatType;
+import io.balticrelay.testbed.check.RunResult;
 import io.balticrelay.testbed.report.Report;
 import io.balticrelay.testbed.workload.Event;
 import io.balticrelay.testbed.workload.Micros;
 import io.balticrelay.testbed.workload.Workload;
 import io.balticrelay.testbed.workload.generator.GeneratorOptions;
+import io.balticrelay.testbed.workload.generator.PhotoTraffic;
 import io.balticrelay.testbed.workload.generator.WorkloadGenerator;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,6 +43,29 @@ class SimulationTest {
       assertThat(Problems.describeViolations(simulation.finishRun()))
           .anyMatch(line -> line.startsWith("incomplete_after_60_s"));
       assertThat(Convergence.findProblems(simulation)).isNotEmpty();
+    }
+  }
+
+  @Test
+  void savesAndOpensEveryPhotoOfAWorkload() {
+    Workload plain =
+        WorkloadGenerator.generateWorkload(
+            "steady", GeneratorOptions.of(150, 1).withDurationSeconds(30));
+    Workload workload = PhotoTraffic.addPhotos(plain, 0);
+    List<Event> addedEvents = new ArrayList<>(workload.getEvents());
+    addedEvents.removeAll(plain.getEvents());
+    assertThat(workload.getEvents()).containsSubsequence(plain.getEvents());
+
+    try (Simulation simulation = new Simulation(workload, OPTIONS)) {
+      RunResult result = simulation.finishRun();
+
+      assertThat(Problems.describeViolations(result)).isEmpty();
+      assertThat(result.attachmentSaves())
+          .isNotEmpty()
+          .hasSameSizeAs(addedEvents.stream().filter(Event.Put.class::isInstance).toList());
+      assertThat(result.attachmentOpens())
+          .isNotEmpty()
+          .hasSameSizeAs(addedEvents.stream().filter(Event.Open.class::isInstance).toList());
     }
   }
 

@@ -25,6 +25,9 @@ class WorkloadReaderTest {
       """
       {"type":"history","channel":"x","from_s":-60,"to_s":0,"size":10,"counts":{"a":3}}
       {"type":"post","t":1.5,"device":"a","channel":"x","size":65536}
+      {"type":"put","t":1.6,"device":"a","channel":"x","size":300000}
+      {"type":"post","t":1.6,"device":"a","channel":"x","size":100}
+      {"type":"open","t":1.7,"device":"a","attachment":0}
       {"type":"snapshot","t":2,"device":"a"}
       {"type":"offline","t":2,"device":"a","mode":"silent"}
       {"type":"offline","t":3,"device":"a","mode":"kill"}
@@ -49,9 +52,11 @@ class WorkloadReaderTest {
   void readsEveryRecordType() throws IOException {
     Workload workload = readText(SETUP + BODY);
     assertThat(workload.getEvents())
-        .hasSize(13)
+        .hasSize(16)
         .contains(
             new Event.Post(1_500_000, 0, 0, 65_536, workload.getMessages(0).getPostId(3)),
+            new Event.Put(1_600_000, 0, 0, 300_000, workload.getMessages(0).getPostId(4)),
+            new Event.Open(1_700_000, 0, workload.getMessages(0).getPostId(4)),
             new Event.Online(4_000_000, 0, Event.Disk.SNAPSHOT, true, Event.Online.BUSIEST_CHANNEL),
             new Event.LinkChange(9_000_000, 0, new AccessLink(100, AccessLink.NO_CAP, 300, 0)));
     assertThat(workload.getInitialMessageCount(0, 0)).isEqualTo(3);
@@ -84,6 +89,9 @@ class WorkloadReaderTest {
           {"type":"post","t":1,"device":"a","channel":"y","size":1}     | does not follow
           {"type":"post","t":1,"device":"a","channel":"x","size":65537} | size must be from 0 to 65536
           {"type":"post","t":1,"device":"a","channel":"x","size":1.5}   | size must be a 32-bit integer
+          {"type":"put","t":1,"device":"a","channel":"x","size":1}      | must be followed by a post
+          {"type":"put","t":1,"device":"a","channel":"x","size":-1}     | size must be from 0 to 268435456
+          {"type":"open","t":1,"device":"a","attachment":0}             | one of the 0 earlier puts
           {"type":"pause","t":1,"device":"c"}                           | unknown device "c"
           {"type":"pause","t":601,"device":"a"}                         | t must ascend
           {"type":"pause","device":"a"}                                 | missing field t

@@ -49,6 +49,15 @@ public sealed interface Command {
   /** Posts the seeded payload of {@code postId}. */
   record Post(int channel, long postId, int size) implements Command {}
 
+  /** Puts the seeded content of {@code postId}, whose post follows. */
+  record Put(int channel, long postId, int size) implements Command {}
+
+  /** Gets an attachment. {@code reference} is empty if no earlier process has read its post. */
+  record Open(long postId, int size, String reference) implements Command {}
+
+  /** Waits until an attachment that an earlier process has put is saved. */
+  record AwaitAttachment(long postId, String reference) implements Command {}
+
   /** Follows a channel and reads it after {@code afterOffset}. */
   record Follow(int channel, String name, long afterOffset) implements Command {}
 

@@ -28,6 +28,9 @@ public final class CommandCodec {
   private static final int ACTION = 6;
   private static final int SET_VANISHED = 8;
   private static final int SET_PRIORITY = 7;
+  private static final int PUT = 9;
+  private static final int OPEN = 10;
+  private static final int AWAIT_ATTACHMENT = 11;
 
   private CommandCodec() {}
 
@@ -40,6 +43,20 @@ public final class CommandCodec {
       output.writeInt(post.channel());
       output.writeLong(post.postId());
       output.writeInt(post.size());
+    } else if (command instanceof Command.Put put) {
+      output.writeByte(PUT);
+      output.writeInt(put.channel());
+      output.writeLong(put.postId());
+      output.writeInt(put.size());
+    } else if (command instanceof Command.Open open) {
+      output.writeByte(OPEN);
+      output.writeLong(open.postId());
+      output.writeInt(open.size());
+      output.writeUTF(open.reference());
+    } else if (command instanceof Command.AwaitAttachment await) {
+      output.writeByte(AWAIT_ATTACHMENT);
+      output.writeLong(await.postId());
+      output.writeUTF(await.reference());
     } else if (command instanceof Command.Follow follow) {
       output.writeByte(FOLLOW);
       output.writeInt(follow.channel());
@@ -71,6 +88,9 @@ public final class CommandCodec {
     return switch (type) {
       case START -> readStart(input);
       case POST -> new Command.Post(input.readInt(), input.readLong(), input.readInt());
+      case PUT -> new Command.Put(input.readInt(), input.readLong(), input.readInt());
+      case OPEN -> new Command.Open(input.readLong(), input.readInt(), input.readUTF());
+      case AWAIT_ATTACHMENT -> new Command.AwaitAttachment(input.readLong(), input.readUTF());
       case FOLLOW -> new Command.Follow(input.readInt(), input.readUTF(), input.readLong());
       case UNFOLLOW -> new Command.Unfollow(input.readInt());
       case SET_PRIORITY -> new Command.SetPriority(input.readInt());

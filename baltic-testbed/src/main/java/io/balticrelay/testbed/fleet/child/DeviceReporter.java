@@ -6,6 +6,7 @@ import io.balticrelay.node.NodeStatus;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.wire.WireWriter;
+import io.balticrelay.testbed.check.OpenOutcome;
 import io.balticrelay.testbed.workload.PayloadKind;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -49,7 +50,7 @@ final class DeviceReporter {
       boolean[] isIntact = new boolean[batch.size()];
       for (int index = 0; index < isIntact.length; index++) {
         Message message = batch.get(index);
-        isIntact[index] = payloadKind.matchesPayload(message.id().postId(), message.payload());
+        isIntact[index] = isIntact(message);
       }
       reportEvent(
           ObservationType.DELIVERED,
@@ -63,12 +64,18 @@ final class DeviceReporter {
     }
   }
 
+  private boolean isIntact(Message message) {
+    return payloadKind.matchesPayload(
+        message.id().postId(), AttachmentClient.skipReference(message.payload()));
+  }
+
   private static void writeMessage(Message message, boolean isIntact, WireWriter writer) {
     writer.writeVarint(message.offset());
     message.id().author().writeTo(writer);
     writer.writeVarint(message.sequence());
     writer.writeLong(message.id().postId());
-    writer.writeVarint(isIntact ? message.payload().remaining() + 1 : 0);
+    writer.writeVarint(
+        isIntact ? AttachmentClient.skipReference(message.payload()).remaining() + 1 : 0);
   }
 
   void reportDeviceStreamOpened(Cursor cursor) {
@@ -78,7 +85,7 @@ final class DeviceReporter {
 
   void reportDeviceStreamDelivered(Message message) {
     long postId = message.id().postId();
-    boolean isIntact = payloadKind.matchesPayload(postId, message.payload());
+    boolean isIntact = isIntact(message);
     reportEvent(
         ObservationType.DEVICE_STREAM_DELIVERED,
         writer -> {
@@ -90,7 +97,7 @@ final class DeviceReporter {
 
   /** Reports a message of a history page, if its payload is intact. */
   void reportPreviewed(Message message) {
-    if (payloadKind.matchesPayload(message.id().postId(), message.payload())) {
+    if (isIntact(message)) {
       reportEvent(
           ObservationType.PREVIEWED,
           writer -> {
@@ -104,9 +111,28 @@ final class DeviceReporter {
     reportEvent(ObservationType.POST_STORED, writer -> writer.writeLong(postId));
   }
 
-  void reportPostSaved(long postId, List<MemberId> holders) {
+  void reportReferenceRead(long postId, String reference) {
     reportEvent(
-        ObservationType.POST_SAVED,
+        ObservationType.REFERENCE_READ,
+        writer -> {
+          writer.writeLong(postId);
+          writer.writeBuffer(StandardCharsets.UTF_8.encode(reference));
+        });
+  }
+
+  void reportAttachmentOpened(long postId, OpenOutcome outcome) {
+    reportEvent(
+        ObservationType.ATTACHMENT_OPENED,
+        writer -> {
+          writer.writeLong(postId);
+          writer.writeByte(outcome.ordinal());
+        });
+  }
+
+  /** Takes {@code POST_SAVED} or {@code ATTACHMENT_SAVED}. */
+  void reportSaved(ObservationType type, long postId, List<MemberId> holders) {
+    reportEvent(
+        type,
         writer -> {
           writer.writeLong(postId);
           writer.writeList(holders, MemberId::writeTo);

@@ -17,6 +17,7 @@ final class Failures {
           BalticException.Reason.CLOSED,
           BalticException.Reason.OVERLOADED,
           BalticException.Reason.NOT_FOLLOWED,
+          BalticException.Reason.UNKNOWN_ATTACHMENT,
           BalticException.Reason.UNKNOWN_MESSAGE);
 
   private Failures() {}
