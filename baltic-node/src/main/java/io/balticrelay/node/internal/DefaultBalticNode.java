@@ -225,6 +225,7 @@ public final class DefaultBalticNode extends BalticNode {
             },
             () -> {
               engine.applyChannel(name);
+              engine.attachments.onOptionsChanged(id);
               engine.subscriptions.onChannelChanged(id);
             }));
   }

@@ -4,6 +4,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.balticrelay.protocol.channel.Link;
 import io.balticrelay.protocol.channel.NodeContext;
 import io.balticrelay.protocol.context.Timer;
+import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.link.Backoff;
 import io.balticrelay.protocol.message.SetSummary;
@@ -12,18 +13,22 @@ import io.balticrelay.protocol.wire.schema.AttachmentSchema;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Finds three holders for each own attachment, again after a holder's revocation, and for every
- * durable attachment of a retiring device. An own attachment without a record of its holders is
- * unsaved, so the loss of that record costs only requests.
+ * attachment that this device hands over: the durable ones at a retirement, and the pinned ones of
+ * a limited channel. An own attachment without a record of its holders is unsaved, so the loss of
+ * that record costs only requests. The record outlasts the copy, which a new holder gets from the
+ * others.
  */
 final class AttachmentSaver {
   private static final String KEY_PREFIX = "attachment/";
@@ -39,6 +44,8 @@ final class AttachmentSaver {
 
   private final NodeContext context;
   private final AttachmentTable table;
+  private final Downloads downloads;
+  private final Predicate<ChannelId> isLimited;
   private final BiConsumer<AttachmentId, List<MemberId>> savedListener;
   private final Map<AttachmentId, Placement> activePlacements = new LinkedHashMap<>();
   private final Map<AttachmentId, Placement> waitingPlacements = new LinkedHashMap<>();
@@ -58,12 +65,23 @@ final class AttachmentSaver {
   AttachmentSaver(
       NodeContext context,
       AttachmentTable table,
+      Downloads downloads,
+      Predicate<ChannelId> isLimited,
       BiConsumer<AttachmentId, List<MemberId>> savedListener) {
     this.context = context;
     this.table = table;
+    this.downloads = downloads;
+    this.isLimited = isLimited;
     this.savedListener = savedListener;
     timer = context.createTimer(this::updatePlacements);
-    for (AttachmentId id : table.getDurableIds()) {
+    Set<AttachmentId> ids = new LinkedHashSet<>(table.getDurableIds());
+    context.tryStoreOperation(
+        () ->
+            context.getStore().getState().listKeys(KEY_PREFIX).stream()
+                .map(key -> AttachmentId.parseId(key.substring(KEY_PREFIX.length())))
+                .filter(Objects::nonNull)
+                .forEach(ids::add));
+    for (AttachmentId id : ids) {
       List<MemberId> holders = readHolders(id);
       if (!holders.isEmpty() || table.findRole(id) == AttachmentRole.OWN) {
         holdersByOwnId.put(id, holders);
@@ -99,9 +117,16 @@ final class AttachmentSaver {
     }
   }
 
-  /** Returns null for another member's attachment, and an empty list for an unsaved one. */
+  /** Returns null without an own copy, and an empty list for an unsaved one. */
   @Nullable List<MemberId> findHolders(AttachmentId id) {
+    if (!table.isDurable(id)) {
+      return null;
+    }
     return isUnsaved(id) ? List.of() : holdersByOwnId.get(id);
+  }
+
+  Set<AttachmentId> getOwnIds() {
+    return holdersByOwnId.keySet();
   }
 
   List<AttachmentId> listUnsaved() {
@@ -134,18 +159,19 @@ final class AttachmentSaver {
             holders.stream()
                 .filter(holder -> !context.getOverlay().isRevoked(holder))
                 .collect(Collectors.toList()));
-    for (AttachmentId id : table.getDurableIds()) {
-      if (wasRetiring || isUnsaved(id)) {
-        addPlacement(id);
-      }
+    listUnsaved().forEach(this::addPlacement);
+    table.getDurableIds().forEach(this::checkHandover);
+  }
+
+  /** Call it after a pin, and after a change of the channel's options. */
+  void checkHandover(AttachmentId id) {
+    if (context.isRetiring() || mustUnpin(id)) {
+      addPlacement(id);
     }
   }
 
-  /** Hands over an attachment whose sync has ended after the retirement began. */
-  void onPinned(AttachmentId id) {
-    if (context.isRetiring()) {
-      addPlacement(id);
-    }
+  private boolean mustUnpin(AttachmentId id) {
+    return table.findRole(id) == AttachmentRole.PINNED && isLimited.test(id.channel());
   }
 
   private void addPlacement(AttachmentId id) {
@@ -160,9 +186,9 @@ final class AttachmentSaver {
     timer.scheduleWithin(0);
   }
 
-  /** A retirement relies on no earlier receipt, since that holder may have lost its disk. */
+  /** A handover relies on no earlier receipt, since that holder may have lost its disk. */
   private List<MemberId> getKnownHolders(AttachmentId id) {
-    return wasRetiring ? List.of() : holdersByOwnId.getOrDefault(id, List.of());
+    return wasRetiring || mustUnpin(id) ? List.of() : holdersByOwnId.getOrDefault(id, List.of());
   }
 
   void onResponse(Link link, PinResponse response) {
@@ -206,14 +232,22 @@ final class AttachmentSaver {
       (placement.hasDelegate() ? activePlacements : waitingPlacements).put(id, placement);
       return;
     }
+    boolean unpins = mustUnpin(id) && placement.getReceipts().size() == Placement.HOLDER_COUNT;
+    if (unpins && downloads.findDownload(id) != null) {
+      waitingPlacements.put(id, placement); // A deletion would fail the readers.
+      return;
+    }
     linkRequestCount = 0;
     if (wasRetiring) {
       handedOverIds.add(id);
     }
     if (holdersByOwnId.containsKey(id)) {
-      List<MemberId> holders = new ArrayList<>(getKnownHolders(id));
+      List<MemberId> holders = new ArrayList<>(placement.getExcludedMembers());
       placement.getReceipts().forEach(receipt -> holders.add(receipt.getHolderId()));
       recordHolders(id, List.copyOf(holders));
+    }
+    if (unpins) {
+      table.deleteAttachment(id);
     }
   }
 

@@ -51,7 +51,7 @@ public final class AttachmentService {
         new Downloads(context, services.transfers(), store, table, routes, this::onDownloadChanged);
     server = new BlockServer(context, services.servingQueues(), store, table, downloads);
     proxies = new ProxyFetches(context, table, routes, downloads, server);
-    saver = new AttachmentSaver(context, table, savedListener);
+    saver = new AttachmentSaver(context, table, downloads, isLimited, savedListener);
     // An unsaved own attachment is known as such only by its role, which a pin would replace.
     duties =
         new PinDuties(
@@ -59,16 +59,16 @@ public final class AttachmentService {
             table,
             downloads,
             id -> !saver.isUnsaved(id) && !isLimited.test(id.channel()),
-            saver::onPinned);
+            saver::checkHandover);
     table.trimCache(Set.of());
-    context.setPruningListener(
-        new AttachmentPruner(context, table, saver::isUnsaved, this::deleteExpired)
-            ::pruneAttachments);
+    AttachmentPruner pruner = new AttachmentPruner(context, table, saver, this::deleteExpired);
+    context.setPruningListener(pruner::pruneAttachments);
 
     FrameHandlers handlers = services.frameHandlers();
     handlers.register(AvailabilityQuery.class, server::onQuery);
     handlers.register(BlockRequest.class, server::onRequest);
     handlers.register(HolderRoute.class, this::onRoute);
+    handlers.register(PolicyFrame.class, pruner.policies::onFrame);
     handlers.register(PinRequest.class, duties::onRequest);
     handlers.register(
         Availability.class,
@@ -102,6 +102,7 @@ public final class AttachmentService {
   }
 
   private void deleteExpired(AttachmentId id) {
+    saver.removeAttachment(id);
     deleteAttachment(id, () -> {}, failure -> context.incrementCounter(Counter.STORE_FAILURES));
   }
 
@@ -127,7 +128,14 @@ public final class AttachmentService {
     saver.checkHolders();
   }
 
-  /** Returns null for another member's attachment, and an empty list for an unsaved one. */
+  /** Hands over the pinned attachments of {@code channel} if it is now limited. */
+  public void onOptionsChanged(ChannelId channel) {
+    table.getDurableIds().stream()
+        .filter(id -> id.channel().equals(channel))
+        .forEach(saver::checkHandover);
+  }
+
+  /** Returns null without an own copy, and an empty list for an unsaved one. */
   public @Nullable List<MemberId> findHolders(AttachmentId id) {
     saver.checkHolders();
     return saver.findHolders(id);
@@ -165,7 +173,9 @@ public final class AttachmentService {
    */
   public void deleteAttachment(
       AttachmentId id, Runnable onDeleted, Consumer<StoreException> onFailure) {
-    saver.removeAttachment(id);
+    if (saver.isUnsaved(id)) {
+      saver.removeAttachment(id);
+    }
     table.deleteAttachment(id, onDeleted, onFailure);
     downloads.failDemands(
         id, new StoreException("the local copy of the attachment has been deleted", false, null));

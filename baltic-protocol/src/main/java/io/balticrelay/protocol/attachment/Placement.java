@@ -62,6 +62,10 @@ final class Placement {
     this.excludedMembers = excludedMembers;
   }
 
+  List<MemberId> getExcludedMembers() {
+    return excludedMembers;
+  }
+
   boolean isComplete() {
     return listReceipts(null).size() == holderCount;
   }

@@ -125,7 +125,7 @@ final class SourceSet {
     boolean isStalled =
         nowMillis - progressMillis >= (isAwaited ? READER_STALL_MILLIS : HOLDER_STALL_MILLIS);
     boolean asksAll =
-        isStalled || demands.stream().anyMatch(demand -> demand.getUpstream() == null);
+        isStalled || demands.stream().anyMatch(demand -> !maySupply(demand.getUpstream()));
     queryNeighbors(demands, asksAll);
     if (!asksAll) {
       return;
@@ -156,6 +156,13 @@ final class SourceSet {
         searchHolders(isRead ? READER_BACKOFF : BACKGROUND_BACKOFF);
       }
     }
+  }
+
+  /** An author that has deleted its copy may still be the {@code upstream} of a new holder. */
+  private boolean maySupply(@Nullable Link upstream) {
+    Source source = sources.get(upstream);
+    return upstream != null
+        && (source == null || !source.hasAnswered || source.isPinning || source.chunkCount > 0);
   }
 
   private void queryNeighbors(List<Demand> demands, boolean asksAll) {

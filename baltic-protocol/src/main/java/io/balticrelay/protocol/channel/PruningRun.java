@@ -3,13 +3,9 @@ package io.balticrelay.protocol.channel;
 import com.google.protobuf.ByteString;
 import io.balticrelay.protocol.identity.ChannelId;
 
-/** One run of the retention, for data outside the logs. It is valid only during its callback. */
+/** One run of the retention, for data outside the logs. */
 public interface PruningRun {
-  /**
-   * Returns 0 unless this device has the log of {@code channel}, and no peer may have a newer
-   * policy.
-   */
-  long getPeriodMillis(ChannelId channel);
+  boolean hasLog(ChannelId channel);
 
   /**
    * Returns the time of this run, for the {@link #getMillisSince} of a later one, in any process.

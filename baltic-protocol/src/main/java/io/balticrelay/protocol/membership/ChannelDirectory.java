@@ -29,6 +29,9 @@ final class ChannelDirectory {
   /** Outlasts one refresh interval of {@link PartitionRepair} and its first retries. */
   private static final int ENTRY_LIFETIME_MILLIS = 28_000;
 
+  /** The same for a {@linkplain Search.Archive#isLongLived long-lived} archive. */
+  private static final int LONG_LIFETIME_MILLIS = 102_000;
+
   /** By then, the components and archives have registered with a new root. */
   private static final int CONCLUSIVE_MILLIS = 3000;
 
@@ -362,10 +365,11 @@ final class ChannelDirectory {
         versions.put(version.channel(), version);
       }
     }
+    int lifetimeMillis = archive.isLongLived() ? LONG_LIFETIME_MILLIS : ENTRY_LIFETIME_MILLIS;
     archivesByMember.put(
         member,
         new Archive(
-            archive.id(), channels, versions, route, self.getTimeMillis() + ENTRY_LIFETIME_MILLIS));
+            archive.id(), channels, versions, route, self.getTimeMillis() + lifetimeMillis));
     return !partialArchivers.contains(member);
   }
 

@@ -90,6 +90,12 @@ final class PartitionRepair {
   private static final int REFRESH_MILLIS = 11_000;
 
   private static final Backoff REFRESH_BACKOFF = new Backoff(REFRESH_MILLIS, REFRESH_MILLIS);
+
+  /**
+   * For a phone that holds only attachments, on which no deadline and no {@code caughtUp} depends.
+   */
+  private static final Backoff LONG_REFRESH_BACKOFF = new Backoff(60_000, 60_000);
+
   private static final Backoff RETRY_BACKOFF = new Backoff(500, 3000);
 
   /** This member's registration of one channel, or of its archive, at one directory. */
@@ -265,7 +271,11 @@ final class PartitionRepair {
   private void renewArchive(List<ChannelId> channels) {
     archive =
         new Search.Archive(
-            channels.isEmpty() ? Search.Archive.NO_ID : self.getRandom().nextLong() | 1,
+            channels.isEmpty()
+                ? Search.Archive.NO_ID
+                : Search.Archive.createId(
+                    self.getRandom().nextLong(),
+                    archivedLogs.isEmpty() && !self.getDescriptor().isLaptop()),
             channels,
             0,
             archive.versions());
@@ -800,9 +810,13 @@ final class PartitionRepair {
           scarceArchives.addAll(reply.scarceArchives());
         }
         archiveRegistration.attemptCount = 0;
+        long archiveRefreshMillis =
+            archive.isLongLived()
+                ? nowMillis + LONG_REFRESH_BACKOFF.getDelayMillis(0, self.getRandom())
+                : refreshMillis;
         archiveRegistration.dueMillis =
             isRegistered || (reply.isFull() && !needsArchivedChannels)
-                ? refreshMillis
+                ? archiveRefreshMillis
                 : retryMillis;
       }
       for (ChannelId channel : reply.channels()) {

@@ -59,6 +59,15 @@ public record Search(
     static final Archive NONE = new Archive(NO_ID, List.of(), 0, List.of());
     static final int MAX_CHANNEL_COUNT = 16_384;
     static final int MAX_VERSION_COUNT = 2_048;
+
+    /** An even id marks a registration that is refreshed rarely, and therefore lasts longer. */
+    static long createId(long randomBits, boolean isLongLived) {
+      return isLongLived ? (randomBits << 2) | 2 : randomBits | 1;
+    }
+
+    boolean isLongLived() {
+      return id % 2 == 0;
+    }
   }
 
   public static Search readFrom(WireReader reader) {

@@ -76,7 +76,16 @@ public final class LogPruner {
     this.store = context.getStore();
     this.host = host;
     this.clock = new HoldingClock(context);
+    context.setPolicySource(
+        channel ->
+            hasLog(channel) && !host.hasUncomparedPeer(channel)
+                ? RetentionPolicy.findStatement(new StatementSet(channel, context))
+                : null);
     scheduleChecks();
+  }
+
+  private boolean hasLog(ChannelId channel) {
+    return host.isOpen(channel) || store.listLogs().contains(channel);
   }
 
   private void scheduleChecks() {
@@ -163,11 +172,8 @@ public final class LogPruner {
     private final HoldingClock.Reading reading = clock.getReading();
 
     @Override
-    public long getPeriodMillis(ChannelId channel) {
-      boolean hasLog = host.isOpen(channel) || store.listLogs().contains(channel);
-      return hasLog && !host.hasUncomparedPeer(channel)
-          ? LogPruner.this.getPeriodMillis(channel)
-          : 0;
+    public boolean hasLog(ChannelId channel) {
+      return LogPruner.this.hasLog(channel);
     }
 
     @Override

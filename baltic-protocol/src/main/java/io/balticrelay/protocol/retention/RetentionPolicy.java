@@ -34,13 +34,16 @@ public record RetentionPolicy(long version, int dayCount) {
 
   /** Returns the policy in {@code statements}, or null. */
   public static @Nullable RetentionPolicy findPolicy(StatementSet statements) {
-    for (Statement statement : statements.getStatements(KIND)) {
-      RetentionPolicy policy = fromStatement(statement);
-      if (policy != null) {
-        return policy;
-      }
-    }
-    return null;
+    Statement statement = findStatement(statements);
+    return statement == null ? null : fromStatement(statement);
+  }
+
+  /** Returns the statement of that policy, or null. */
+  public static @Nullable Statement findStatement(StatementSet statements) {
+    return statements.getStatements(KIND).stream()
+        .filter(statement -> fromStatement(statement) != null)
+        .findFirst()
+        .orElse(null);
   }
 
   /**

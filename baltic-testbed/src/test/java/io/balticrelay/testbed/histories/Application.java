@@ -113,6 +113,7 @@ final class Application {
     following.isFollowed = true;
     following.isPaused = !priority.isFetched();
     following.isOnDemand = priority == FetchPriority.ON_DEMAND;
+    following.wasOnDemand |= following.isOnDemand;
     following.sinceMillis = sinceMillis;
     following.behindMessageCount = -1;
     if (!wasFetched) {

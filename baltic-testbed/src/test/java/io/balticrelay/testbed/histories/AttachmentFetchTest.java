@@ -8,6 +8,7 @@ import io.balticrelay.node.attachment.AttachmentReader;
 import io.balticrelay.node.attachment.ProgressListener;
 import io.balticrelay.protocol.attachment.AttachmentId;
 import io.balticrelay.protocol.attachment.BlockResponse;
+import io.balticrelay.protocol.identity.DeviceClass;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -53,6 +54,36 @@ class AttachmentFetchTest extends AttachmentFixture {
     Device reader = findDistantDevice(holders);
 
     assertThat(getContent(reader, reference)).isEqualTo(content);
+  }
+
+  @Test
+  void restingPhoneRegistersRarelyAndStaysReachable() throws IOException {
+    startDevices(12);
+    author = world.drawElement(world.devices, device -> device.deviceClass == DeviceClass.PHONE);
+    world.awaitResult(author.getNode().followChannel(CHANNEL));
+    world.runFor(120_000);
+    long idleBytes = measureSentBytes(author);
+    byte[] content = createContent(PHOTO_BYTES);
+    String reference = putContent(content);
+    List<Device> holders = awaitHolders(reference);
+    world.runFor(120_000);
+
+    assertThat((double) measureSentBytes(author)).isLessThan(1.1 * idleBytes);
+
+    for (Device holder : holders) {
+      Files.delete(listFiles(holder).get(0));
+    }
+    for (Device reader : listBystanders(holders)) {
+      assertThat(getContent(reader, reference)).isEqualTo(content);
+      world.awaitResult(getAttachments(reader).deleteAttachment(reference));
+      world.runFor(20_000);
+    }
+  }
+
+  private long measureSentBytes(Device device) {
+    long initialBytes = device.host.getSentBytes();
+    world.runFor(600_000);
+    return device.host.getSentBytes() - initialBytes;
   }
 
   @Test

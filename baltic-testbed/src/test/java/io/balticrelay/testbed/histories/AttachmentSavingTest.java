@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.balticrelay.node.BalticException.Reason;
 import io.balticrelay.node.ChannelOptions;
+import io.balticrelay.node.Cursor;
+import io.balticrelay.node.Message;
 import io.balticrelay.node.RetentionPolicies;
+import io.balticrelay.node.Subscription;
 import io.balticrelay.protocol.attachment.PinResponse;
 import io.balticrelay.protocol.attachment.Receipt;
 import io.balticrelay.protocol.channel.FetchPriority;
@@ -222,6 +225,111 @@ class AttachmentSavingTest extends AttachmentFixture {
   }
 
   @Test
+  void replacesARevokedHolderAfterTheAuthorHasDeletedItsCopy() throws IOException {
+    startDevices(7);
+    String reference = putContent(createContent(PHOTO_BYTES));
+    Device revoked = awaitHolders(reference).get(0);
+    world.awaitResult(getAttachments(author).deleteAttachment(reference));
+    world.runFor(1_000);
+    author.killProcess();
+    author.startProcess(false);
+
+    world.awaitResult(author.getNode().applyRevocation(world.authority.signRevocation(revoked.id)));
+    world.runFor(10_000);
+
+    assertThat(listPinningDevices()).filteredOn(device -> device != revoked).hasSize(3);
+    assertThat(listFiles(author)).isEmpty();
+    assertThat(getStatus(author, reference).isOwn()).isFalse();
+    assertThat(world.awaitResult(getAttachments(author).getSummary()).unsavedCount()).isZero();
+  }
+
+  private List<Device> listPinningDevices() {
+    return world.devices.stream()
+        .filter(Device::isRunning)
+        .filter(device -> world.awaitResult(getAttachments(device).getSummary()).pinnedBytes() > 0)
+        .toList();
+  }
+
+  @Test
+  void limitedHolderDeletesItsCopyOnlyAfterThreeOthersHavePinnedIt() throws IOException {
+    startDevices(7);
+    byte[] content = createContent(PHOTO_BYTES);
+    String reference = putContent(content);
+    List<Device> holders = awaitHolders(reference);
+    Device limited = holders.get(0);
+    for (Device device : List.of(author, holders.get(1), holders.get(2))) {
+      device.killProcess();
+    }
+    Device absent = world.drawElement(listBystanders(holders), device -> !device.isContact());
+    absent.killProcess();
+
+    world.awaitResult(
+        limited
+            .getNode()
+            .followChannel(
+                CHANNEL, ChannelOptions.DEFAULT.withMaxBytes(ChannelOptions.MIN_MAX_BYTES)));
+    world.runFor(30_000);
+    assertThat(listPinningDevices()).contains(limited);
+
+    absent.bringOnline();
+    runUntil(() -> !listPinningDevices().contains(limited));
+    assertThat(listPinningDevices()).hasSize(3);
+    assertThat(getContent(limited, reference)).isEqualTo(content);
+  }
+
+  /**
+   * The author alone follows the channel. With {@code lastDayCount}, it replaces a one-day policy.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 3})
+  void holdersWithoutTheLogDeleteByTheLatestPolicy(int lastDayCount) throws IOException {
+    startDevices(6);
+    awaitHolders(putContent(createContent(PHOTO_BYTES)));
+    applyRetention(1, 1);
+    restartDevicesAfter(0);
+    restartDevicesAfter(TimeUnit.HOURS.toMillis(12));
+    assertThat(listPinningDevices()).hasSize(3);
+
+    applyRetention(lastDayCount, 2);
+    restartDevicesAfter(TimeUnit.DAYS.toMillis(1));
+
+    assertThat(listPinningDevices()).hasSize(lastDayCount == 1 ? 0 : 3);
+  }
+
+  @Test
+  void holdersWithoutTheLogIgnoreAReplacedPolicy() throws IOException {
+    startDevices(6);
+    awaitHolders(putContent(createContent(PHOTO_BYTES)));
+    applyRetention(1, 1);
+    restartDevicesAfter(0);
+    author.writeBackup();
+    applyRetention(0, 2);
+    restartDevicesAfter(0);
+
+    author.killProcess();
+    author.replaceStore(true);
+    author.bringOnline();
+    restartDevicesAfter(TimeUnit.DAYS.toMillis(2));
+
+    assertThat(listPinningDevices()).hasSize(3);
+  }
+
+  private void applyRetention(int dayCount, long version) {
+    String policy = RetentionPolicies.signPolicy(world.authority, CHANNEL, dayCount, version);
+    world.awaitResult(author.getNode().applyRetention(CHANNEL, policy));
+  }
+
+  /** Each device prunes soon after its start. */
+  private void restartDevicesAfter(long durationMillis) throws IOException {
+    for (Device device : world.devices) {
+      device.killProcess();
+    }
+    world.runFor(durationMillis);
+    world.devices.forEach(Device::bringOnline);
+    world.runFor(60_000);
+  }
+
+  @Test
   void retirementHandsOverPinnedAttachments() throws IOException {
     startDevices(8);
     byte[] content = createContent(PHOTO_BYTES);
@@ -265,7 +373,7 @@ class AttachmentSavingTest extends AttachmentFixture {
   }
 
   @Test
-  void savesTextBehindAPhotoOnASlowUplink() throws IOException {
+  void savesAndDeliversTextBehindAPhotoOnASlowUplink() throws IOException {
     startDevices(6);
     for (Device device : world.devices) {
       world.awaitResult(device.getNode().followChannel(CHANNEL));
@@ -273,11 +381,18 @@ class AttachmentSavingTest extends AttachmentFixture {
     author.host.setLink(new AccessLink(20, 1, 10, 0));
     world.runFor(20_000);
     String reference = putContent(createContent(3_000_000));
+    author.getNode().postMessage(CHANNEL, reference.getBytes(StandardCharsets.UTF_8));
+    Subscription stream = world.devices.get(5).getNode().subscribeAll(Cursor.START);
+    Cursor cursor = Cursor.START;
 
-    for (int postCount = 0; postCount < 10; postCount++) {
+    for (int postCount = 1; postCount <= 10; postCount++) {
       CompletableFuture<?> saved = author.getNode().postMessage(CHANNEL, new byte[100]).saved();
       world.runFor(1_500);
       assertThat(saved).isCompleted();
+      List<Message> messages = world.awaitResult(stream.readAvailable(cursor));
+      assertThat(messages).isNotEmpty();
+      assertThat(messages.get(messages.size() - 1).sequence()).isEqualTo(1 + postCount);
+      cursor = messages.get(messages.size() - 1).cursor();
     }
 
     assertThat(getStatus(author, reference).isSaved()).isFalse();

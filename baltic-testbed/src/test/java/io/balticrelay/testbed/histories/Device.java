@@ -42,6 +42,7 @@ final class Device {
   final int index;
   final MemberId id;
   final Credential credential;
+  final DeviceClass deviceClass;
   final Host host;
   final Path directory;
   final Application application;
@@ -76,10 +77,9 @@ final class Device {
     this.world = world;
     this.index = index;
     directory = world.directory.resolve(toString());
+    deviceClass = isContact() || world.drawChance(0.6) ? DeviceClass.LAPTOP : DeviceClass.PHONE;
     DeviceIdentity identity =
-        world.authority.deriveDevice(
-            index < REVOKED_KEY_INDEX ? index : index + 1,
-            isContact() || world.drawChance(0.6) ? DeviceClass.LAPTOP : DeviceClass.PHONE);
+        world.authority.deriveDevice(index < REVOKED_KEY_INDEX ? index : index + 1, deviceClass);
     identity.saveIdentity(directory);
     unsyncedWrites = new UnsyncedWrites(directory.toRealPath().resolve("store"));
     id = identity.getMemberId();

@@ -31,7 +31,10 @@ enum Feature {
   /** A kill that also drops unsynced writes, of one device or of all at once. */
   POWER_LOSS,
   /** {@code max_bytes}, on-demand channels and the eviction of unfollowed ones. */
-  BUDGETS;
+  BUDGETS,
+
+  /** Puts, gets and deletions of attachments. */
+  ATTACHMENTS;
 
   /** Lower seeds draw no feature from {@link #APPOINTMENTS} on, so they keep their workloads. */
   static final long FIRST_EXTENDED_SEED = 1_000_000_000_000L;
@@ -39,10 +42,16 @@ enum Feature {
   /** Likewise for {@link #POWER_LOSS}. */
   static final long FIRST_POWER_LOSS_SEED = 2_000_000_000_000L;
 
-  /** Likewise for {@link #BUDGETS}, which every seed from here on has. */
+  /** Likewise for {@link #BUDGETS}, which every seed of this range has. */
   static final long FIRST_BUDGET_SEED = 3_000_000_000_000L;
 
+  /** Likewise for {@link #ATTACHMENTS}. Only some of these seeds have {@link #BUDGETS}. */
+  static final long FIRST_ATTACHMENT_SEED = 4_000_000_000_000L;
+
   static Set<Feature> getCandidates(long seed) {
+    if (seed >= FIRST_ATTACHMENT_SEED) {
+      return EnumSet.range(RESTARTS, BUDGETS);
+    }
     return seed < FIRST_EXTENDED_SEED
         ? EnumSet.range(RESTARTS, SHARED_CLOCK_ERROR)
         : seed < FIRST_POWER_LOSS_SEED

@@ -25,6 +25,7 @@ final class Following {
   /** In a private channel: whether the administrator's last change was an addition. */
   boolean isMember;
 
+  boolean wasOnDemand;
   boolean wasAdded;
   boolean wasRemoved;
   boolean wasAddedAgain;

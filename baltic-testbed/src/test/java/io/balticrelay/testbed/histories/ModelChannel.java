@@ -42,7 +42,11 @@ final class ModelChannel {
    * Returns whether a device can have held {@code post} for a signed period at {@code timeMillis}.
    */
   boolean mayBePruned(ModelPost post, long timeMillis) {
-    return timeMillis - post.postedMillis >= shortestPeriodMillis;
+    return mayHaveExpired(timeMillis - post.postedMillis);
+  }
+
+  boolean mayHaveExpired(long ageMillis) {
+    return ageMillis >= shortestPeriodMillis;
   }
 
   @Override

@@ -26,6 +26,8 @@ final class Operations {
   /** The time in which a running process observes a step of its clock, and records that. */
   private static final int CLOCK_STEP_MILLIS = 3_000;
 
+  final AttachmentSteps attachments;
+
   private final World world;
   private final List<Operation> weightedOperations = new ArrayList<>();
   private final int maxWrongClockCount;
@@ -40,6 +42,7 @@ final class Operations {
   Operations(World world) {
     this.world = world;
     diskFaults = new DiskFaults(world, this::startPosts);
+    attachments = new AttachmentSteps(world);
     appointments = new VirtualAppointments(world.authority);
     lastDevice = world.devices.get(0);
     maxWrongClockCount = world.drawChance(0.5) ? 1 : world.devices.size();
@@ -75,6 +78,9 @@ final class Operations {
     addOperation(Feature.BUDGETS, 3, device -> world.awaitResult(postMessages(device, 60)));
     addOperation(Feature.POWER_LOSS, 2, Device::losePower);
     addOperation(Feature.POWER_LOSS, 4, this::losePowerDuringPost);
+    addOperation(Feature.ATTACHMENTS, 6, attachments::putAttachment);
+    addOperation(Feature.ATTACHMENTS, 5, attachments::openAttachment);
+    addOperation(Feature.ATTACHMENTS, 2, attachments::deleteAttachment);
   }
 
   private void addOperation(Feature feature, int weight, Operation operation) {

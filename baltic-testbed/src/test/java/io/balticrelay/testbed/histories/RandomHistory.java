@@ -58,7 +58,8 @@ final class RandomHistory {
     try {
       RandomHistory history = new RandomHistory(world);
       if (seed >= Feature.FIRST_BUDGET_SEED) {
-        world.features.add(Feature.BUDGETS);
+        world.features.add(
+            seed >= Feature.FIRST_ATTACHMENT_SEED ? Feature.ATTACHMENTS : Feature.BUDGETS);
       }
       history.createDeployment(deviceCount, Feature.getCandidates(seed));
       for (int round = 1; round <= ROUND_COUNT; round++) {
@@ -156,6 +157,7 @@ final class RandomHistory {
       requestAllHistory(onlineDevices);
     }
     new QuietPeriod(world, onlineDevices).runChecks();
+    operations.attachments.checkAttachments(onlineDevices);
     if (operations.damageReplicatedStore(onlineDevices)) {
       new QuietPeriod(world, onlineDevices).runChecks();
     }

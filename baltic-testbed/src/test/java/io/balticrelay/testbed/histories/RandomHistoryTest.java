@@ -33,7 +33,11 @@ class RandomHistoryTest {
             1_000_000_008_149L,
             // These have power losses.
             2_000_000_000_002L,
-            2_000_000_000_006L));
+            2_000_000_000_006L,
+            // These have attachments.
+            4_000_000_000_001L,
+            4_000_000_000_002L,
+            4_000_000_000_035L));
   }
 
   @ParameterizedTest

@@ -99,6 +99,13 @@ public final class AttachmentHost {
     }
   }
 
+  /** Runs on the protocol thread. */
+  public void onOptionsChanged(ChannelId channel) {
+    if (service != null) {
+      service.onOptionsChanged(channel);
+    }
+  }
+
   /** Runs {@code call} on the protocol thread. It completes the promise then or later. */
   <T> CompletableFuture<T> submitCall(
       BiConsumer<AttachmentService, ProtocolCalls.Promise<T>> call) {
