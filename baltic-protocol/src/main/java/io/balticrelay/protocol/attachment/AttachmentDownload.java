@@ -16,12 +16,15 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 
 /**
- * Fetches the chunks of one attachment that its {@link Demand}s need, lowest first, with the budget
- * that the channels leave. A chunk counts as stored once its block is verified and written.
+ * Fetches the chunks of one attachment that its {@link Demand}s need, with the budget that the
+ * channels leave. A chunk counts as stored once its block is verified and written.
  */
 final class AttachmentDownload extends Transfer {
   /** A source that has been silent or has sent a forged block gets no request for this long. */
   private static final int FAULT_DELAY_MILLIS = 10_000;
+
+  /** A pipeline has at most this many open requests. */
+  private static final int MAX_SWARM_CHUNK_COUNT = 32;
 
   final AttachmentId id;
   final List<Demand> demands = new ArrayList<>();
@@ -100,6 +103,11 @@ final class AttachmentDownload extends Transfer {
     return storedChunks.nextClearBit(firstIndex) - firstIndex;
   }
 
+  /** Returns a bit for each of the first 64 chunks that is stored. */
+  long getStoredMask() {
+    return storedChunks.isEmpty() ? 0 : storedChunks.toLongArray()[0];
+  }
+
   long getStoredBytes() {
     return countPlaintextBytes(id, storedChunks);
   }
@@ -168,6 +176,12 @@ final class AttachmentDownload extends Transfer {
     updateState();
   }
 
+  void onQuery(Link link) {
+    if (hasDueChunks()) {
+      sources.onQuery(link);
+    }
+  }
+
   void onResponse(Link link, BlockResponse response) {
     RequestPipeline pipeline = transfers.getPipeline(link, true);
     if (pipeline.findRequest(this, response.requestId()) instanceof Request request) {
@@ -209,10 +223,24 @@ final class AttachmentDownload extends Transfer {
         Math.min(
             candidates.nextClearBit(firstIndex) - firstIndex,
             Math.max(1, pipeline.getRequestBytes() / AttachmentId.CHUNK_BYTES));
+    if (isSwarming()) {
+      int skippedCount = context.getRandom().nextInt(candidates.cardinality());
+      firstIndex = candidates.stream().skip(skippedCount).findFirst().orElse(firstIndex);
+      chunkCount = 1;
+    }
     BlockRequest frame = new BlockRequest(id, transfers.createRequestId(), firstIndex, chunkCount);
     claimedChunks.set(firstIndex, frame.getEndIndex());
     pipeline.sendRequest(new Request(frame, pipeline, source), frame);
     return true;
+  }
+
+  /**
+   * The readers of a small attachment fetch single chunks in random order, so that they can supply
+   * one another while the holders' uplinks are saturated.
+   */
+  private boolean isSwarming() {
+    return id.getChunkCount() <= MAX_SWARM_CHUNK_COUNT
+        && !Demand.hasPurpose(demands, Demand.Purpose.PIN);
   }
 
   /** Stays open until its blocks are written, so that a slow disk slows the download. */

@@ -65,7 +65,12 @@ public final class AttachmentService {
     context.setPruningListener(pruner::pruneAttachments);
 
     FrameHandlers handlers = services.frameHandlers();
-    handlers.register(AvailabilityQuery.class, server::onQuery);
+    handlers.register(
+        AvailabilityQuery.class,
+        (link, query) -> {
+          server.onQuery(link, query);
+          useDownload(query, download -> download.onQuery(link));
+        });
     handlers.register(BlockRequest.class, server::onRequest);
     handlers.register(HolderRoute.class, this::onRoute);
     handlers.register(PolicyFrame.class, pruner.policies::onFrame);

@@ -73,6 +73,7 @@ final class BlockServer {
     return new Availability(
         id,
         chunkCount,
+        download == null || chunkCount == id.getChunkCount() ? 0 : download.getStoredMask(),
         download != null
             && chunkCount < id.getChunkCount()
             && Demand.hasPurpose(download.demands, Demand.Purpose.PIN),

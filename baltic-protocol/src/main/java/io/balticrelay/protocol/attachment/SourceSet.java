@@ -59,7 +59,8 @@ final class SourceSet {
     final BitSet chunks = new BitSet();
 
     long retryMillis;
-    private int chunkCount;
+    private final BitSet offeredChunks = new BitSet();
+    private boolean isAskedAgain;
     private boolean hasAnswered;
     private boolean isPinning;
     private boolean isFallback;
@@ -81,13 +82,24 @@ final class SourceSet {
   void onAvailability(Link link, Availability availability) {
     Source source = sources.get(link);
     if (source != null) {
-      if (availability.chunkCount() > source.chunkCount) {
-        source.chunks.set(source.chunkCount, availability.chunkCount());
-        source.chunkCount = availability.chunkCount();
-      }
+      BitSet newChunks = availability.getChunks();
+      newChunks.andNot(source.offeredChunks);
+      source.offeredChunks.or(newChunks);
+      source.chunks.or(newChunks);
       source.hasAnswered = true;
       source.isPinning = availability.isPinning();
       source.isFallback = availability.isFallback();
+    }
+  }
+
+  /**
+   * A neighbor that has started its own download since its answer must be asked for its progress.
+   */
+  void onQuery(Link link) {
+    Source source = sources.get(link);
+    if (source != null && !source.isAskedAgain && !link.isLiveLaneFull()) {
+      source.isAskedAgain = true;
+      link.sendFrame(new AvailabilityQuery(id));
     }
   }
 
@@ -162,7 +174,10 @@ final class SourceSet {
   private boolean maySupply(@Nullable Link upstream) {
     Source source = sources.get(upstream);
     return upstream != null
-        && (source == null || !source.hasAnswered || source.isPinning || source.chunkCount > 0);
+        && (source == null
+            || !source.hasAnswered
+            || source.isPinning
+            || !source.offeredChunks.isEmpty());
   }
 
   private void queryNeighbors(List<Demand> demands, boolean asksAll) {
@@ -209,7 +224,7 @@ final class SourceSet {
       sources.forEach(
           (link, source) -> {
             if (!link.isLiveLaneFull()) {
-              source.chunkCount = 0;
+              source.offeredChunks.clear();
               link.sendFrame(new AvailabilityQuery(id));
             }
           });

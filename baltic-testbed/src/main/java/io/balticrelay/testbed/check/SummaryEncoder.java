@@ -83,7 +83,7 @@ final class SummaryEncoder {
     writeList(
         device.attachmentEvents(),
         event -> {
-          writer.writeByte(event.type().ordinal());
+          writer.writeEnum(event.type());
           writer.writeLong(event.postId());
           writeTime(event.timeMicros());
           writeList(event.holders(), holder -> writeNumber(holder));

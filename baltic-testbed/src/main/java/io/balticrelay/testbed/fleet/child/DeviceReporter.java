@@ -125,7 +125,7 @@ final class DeviceReporter {
         ObservationType.ATTACHMENT_OPENED,
         writer -> {
           writer.writeLong(postId);
-          writer.writeByte(outcome.ordinal());
+          writer.writeEnum(outcome);
         });
   }
 
