@@ -49,6 +49,19 @@ Messages that a phone without UDP fetches in 24 s beside six symmetric ones thro
 
 The slower rise halved the round trips through the relay. It lost a slow relay's capacity estimate in `PathTest`, so the rise is now quadratic.
 
+## At full size
+
+600 devices for 300 s, bc3228e1 and then the result, which includes the download side's changes. I traced the first column's runs, but did not tune on them.
+
+| Workload and seed | Excess p50 / p90 / p99, s | Live p99, s | Violations | Mean of phones without UDP; at sites, s |
+| --- | --- | --- | --- | --- |
+| `morning` 101 (without the last rule below) | 8.7 / 43 / 148; 8.2 / 32 / 77 | 11; 3.1 | 13; 7 | 112 to 41; 8.4 to 6.7 |
+| `morning` 102 | 9.3 / 24 / 185; 11 / 26 / 104 | 2.1; 7.4 | 14; 7 | 166 to 160; 8.3 to 11 |
+| `morning-faults` 101 | 5.8 / 43 / 138; 6.8 / 28 / 66 | 25; 3.8 | 13; 4 | 100 to 22; 6.4 to 7.3 |
+| `morning-satellite` 101 | 20 / 51 / 189; 16 / 34 / 59 | 18; 2.1 | 41; 3 | 128 to 40; 43 to 21 |
+
+Seed 102 is worse in its median and its live p99, and I did not trace that.
+
 ## What failed, or was not built
 
 - **A TCP weight of 32** starved symmetric phones down to 8 KB/s, and their requests timed out.

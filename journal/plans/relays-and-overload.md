@@ -1,25 +1,21 @@
 # Relays, contacts and overload: state and next steps
 
-The decisions are [the NAT budget](../decisions/measured-nat-budget.md), [silent contacts and long paths](../decisions/silent-contacts-and-long-paths.md)
-and [post admission](../decisions/post-admission.md). The full-size figures are in docs/performance.md, "Mass returns and scarce relays".
-`scarce-relays` meets its p99. `morning` and its variants miss their targets, and still have violations.
+The decisions are [the order of punches](../decisions/punch-order.md), [the NAT budget](../decisions/measured-nat-budget.md),
+[silent contacts and long paths](../decisions/silent-contacts-and-long-paths.md) and [post admission](../decisions/post-admission.md). The full-size figures are in
+docs/performance.md, "Mass returns and scarce relays". `morning` and its variants still have 3 to 7 violations, and miss their targets.
 
-`relays-and-overload.patch` adds three programs that use only the simulator's API. `Probe` writes each device's links and rates every 2 s,
-and the returns by overhead. `G` shares one relay between a phone without UDP and two symmetric ones. `U` runs a return beside a foreign upload.
+`relays-and-overload.patch` adds programs that use the simulator's API. `Probe` writes each device's links, relays, rates and mapping budget every 2 s, each punch frame,
+and the returns by overhead; `show.py` prints one device and `sum.py` one line for each run. `G` shares one relay between a phone without UDP and symmetric ones.
+`U` runs a return beside a foreign upload. `morning` costs 10 CPU minutes, and 5 with `--devices 400 --duration-s 132`, where `lost` means only unfinished.
 
 ## Next steps, by expected gain
 
-1. **Symmetric NATs under 512 mappings** are most of `morning`'s slowest tenth. They afford one to three punches in 31 s, and a cone laptop
-   affords two. At the peak the fast laptops reject, so a phone spends its mappings on slow phones and then waits 31 s.
-   - Let a rejection carry the time at which mappings are free, and let the phone keep one stage for that source. Today it backs off for 15 to 30 s.
-   - Punch any cone laptop with a free budget and uplink, also of another channel, and tunnel through it. Links between cones cost no mappings.
-   - Probe in rounds of 224 while the cone's budget is short. By calculation that gives 30% more punches.
-2. **Phones without UDP** are the slowest return of almost every run. In `G` such a phone gets 13% of a relay, and each symmetric one 43%. Weights at the
-   relay, for each host or for TCP, change nothing. Its round trip is 500 ms where the relay's queue is 100 ms, so the limit is probably TCP's reaction to
-   the drops at the relay's modem. Count those drops first.
-3. **The small channel misses its 60 s** on phones that lack sources, while the large one is exempt: 7 of 9 violations of `morning`, seed 32.
-4. **Satellite sites.** Every member opens ten links and serves others through the shared 3 Mbit/s, which doubles the round trip. Only one should.
-   Members of a site also share one NAT, and each has its own budget.
+1. **Symmetric NATs under 256 mappings** have one punch in 31 s, which succeeds about 3 times in 4, and its laptop may leave. No order of punches removes that, so no violation
+   at all needs the relays as a fallback: a relay should favor the phones that have no direct source, as it now favors those without UDP.
+2. **Pool the fast laptops of all channels.** Punch any fast laptop, and tunnel through it to its neighbors in the channel. On seed 112 one channel has five and two have one.
+3. **A relay behind a policer or a queue under 30 ms** sees no delay, keeps no limit and drops 10% to 15%. TCP then gets almost nothing (`G 0,21 6`).
+4. **`morning` seed 102** has a live p99 of 7 s and three `lost`, untraced. Simulated `steady` (900 devices, seed 77031) has a live p99 of 356 ms, which I did not compare with an earlier build.
+   A relay's delay also makes links look congested, so members open more; see extended seed 124160 in the decision.
 5. **Overload.** With admission, a third of the messages are still fetched, and live p99 is 11 to 14 s. Trace `push_overflows` in
    `measure_post_rate.py --rate 3000 --channels 50`. Shedding children and `root_changes` do not yet exclude the own stalls.
 6. **A saturated 1 Mbit/s uplink.** In `U`, 37 MB over 20 Mbit/s (floor 16 s) take 18 to 19 s with a queue of 100 ms, 25 to 27 s with 1 s, and 43 to
@@ -27,16 +23,14 @@ and the returns by overhead. `G` shares one relay between a phone without UDP an
 
 ## Open, and not attempted
 
-- **A sole follower without any directory reply** is never `caughtUp` (`IsolatedFollowerTest`). In that test it cannot tell its case from a hidden
-  carrier. Either accept it as a limit, or flood the query over the membership when both directories are silent.
-- **The [untraced waits](../measurements/untraced-failures.md)** are still untraced. The two fault seeds of the former `OpenFaultBugsTest` pass, which proves no fix.
-- A contact still also limits joins by count, and a slow device does not refuse optional links.
-- The uplink class and the NAT's limit gained nothing beyond the noise in one run each. The protocol module grew by about 430 lines here; if more seeds
-  confirm that result, delete the class first.
+- **A sole follower without any directory reply** is never `caughtUp` (`IsolatedFollowerTest`). Only a flood of the membership could tell its case from a hidden
+  carrier. A flood must be rate-limited, so its silence proves nothing, and a false `caughtUp` is worse than a late one. I would make it a documented limit.
+- **The [untraced waits](../measurements/untraced-failures.md)** are still untraced.
+- A contact still also limits joins by count.
+- The uplink class and the NAT's measured limit were candidates for deletion. The order of punches now depends on the first, and the test of the sockets on the second.
 - `Overlay.getCongestionLevel` is still the worse of the two directions, for its three readers in the data plane.
 
 ## Not run
 
-`morning` on real processes; packed `burst` and `slow-uplink`; a third seed of each workload; `field`, `hubs`, `faults` and `steady` after these changes;
-each change alone; and half of the 3,000 extended fault seeds. The 1,590 that ran passed: 500 from 71000000 and 700 from 72000000 on earlier builds,
-and 130 each from 73000000, 74000000 and 75000000 on `ccf4fd50`. `check_nat.py` and `dead_contact_data` pass on `ccf4fd50`.
+`morning` on real processes; packed `burst` and `slow-uplink`; three new seeds of each workload; `field`, `hubs`, `faults`, `mass-return` and the full `scarce-relays`
+after the order of punches; each change alone; and most of the 3,000 extended fault seeds. On `0a05764b`, `check_nat.py` and the first 180 seeds from 76000000 pass.
