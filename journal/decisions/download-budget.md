@@ -81,7 +81,7 @@ in flight, and doubles in 16 latencies. The proxy is 45 cone phones of 8 to 48 M
 | None | 23.6% | 1.8% | 126 |
 
 With 16, and a timed-out source that is used again after its late response, `morning` (600 devices, seed 32) went from an excess p50 / p90 of 6.8 / 36.5 s to 6.2 / 22.0 s. The idle time of cone phones
-under the budget fell from 5.5 to 2.5 s. That build also had other changes to the membership. `field` (seed 71) did not change: its slowest finished return has 28 s of headers and live messages.
+under the budget fell from 5.5 to 2.5 s. That build also had other changes to the membership. `field` (seed 71) did not change: its slowest finished return has 25 s of headers and live messages.
 
 ## The deadline
 

@@ -20,7 +20,7 @@ the announcements, about a quarter of these frames. The rest are retries and sta
 ## Three causes
 
 1. **Statements filled the slow uplinks:** 45 of 62 KB/s. `StatementPacer` charged 24 statements for a comparison, but with 63 busy authors each one listed
-   nearly all. It now charges what either end has listed, and waits at most 30 s. These were the `lost`.
+   nearly all. It now charges what either end has listed, and waits at most 30 s. I take these for the cause of the `lost`; the reduced real fleet has none before or after.
 2. **Timers caused more work under load.** An acknowledgement was late after 90 ms, so each batch went to all peers, and then to theirs. The *load delay* is 16 times
    the median lateness of the last five ticks above 20 ms, and at most 1.5 s. It is added to the intervals of signing, announcements, routes and statuses, and to the timeouts of
    acknowledgements, pushes and shedding. It is proportional, so that a process which others slow down adds little, and it is 0 after a single stall.
@@ -38,6 +38,9 @@ the announcements, about a quarter of these frames. The rest are retries and sta
 | 1 and 3 | 1.5 / 36 | 1.1 | | 18 |
 | 1 and 2, with batched pushes | 0.79 / 16 | 0.63 | 117 | 26 |
 | 1, 2 and 3, with batched pushes | 0.31 / 13 | 0.24 | | 0 |
+| **1, 2 and 3** | 0.31 / 8.1 | 0.27 | | 0 |
+
+`burst` cut to 46 devices on three cores has no violation, and a live p99 of 0.4 s from the burst's end on. Its author refused 4,133 of the 7,500 posts. I did not run it before the changes.
 
 - **Batching the pushes of all children under load was dropped.** The batches leave together, the uplink's estimator takes the burst for saturation, and
   `ProcessorShortageTest` found a capacity of 67 KB/s on a link of 20 Mbit/s.

@@ -1,5 +1,7 @@
 # Stalls taken for congestion (open)
 
+[The load delay](load-delay.md) continues this entry.
+
 ## Problem
 
 All figures are from real processes, one run each. On 100 one-core machines, `278c67cf` was worse for live traffic than `e3d0b13`, on

@@ -16,10 +16,7 @@ and the returns by overhead; `show.py` prints one device and `sum.py` one line f
 3. **A relay behind a policer or a queue under 30 ms** sees no delay, keeps no limit and drops 10% to 15%. TCP then gets almost nothing (`G 0,21 6`).
 4. **`morning` seed 102** has a live p99 of 7 s and three `lost`, untraced. Simulated `steady` (900 devices, seed 77031) has a live p99 of 356 ms, which I did not compare with an earlier build.
    A relay's delay also makes links look congested, so members open more; see extended seed 124160 in the decision.
-5. **Overload.** With admission, a third of the messages are still fetched, and live p99 is 11 to 14 s. Trace `push_overflows` in
-   `measure_post_rate.py --rate 3000 --channels 50`. Shedding children and `root_changes` do not yet exclude the own stalls.
-6. **A saturated 1 Mbit/s uplink.** In `U`, 37 MB over 20 Mbit/s (floor 16 s) take 18 to 19 s with a queue of 100 ms, 25 to 27 s with 1 s, and 43 to
-   62 s with 3 s. It is not traced or fixed. My guess is the joins and slow starts, which need a dozen round trips.
+5. **Overload** and **a saturated uplink** are in [the plan of the download side](downloads.md).
 
 ## Open, and not attempted
 
