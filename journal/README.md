@@ -10,7 +10,7 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [Plan: a phone's budgets](plans/budgets.md)
 - [Plan: CPU time of the data path](plans/data-path-cpu.md)
 - [The cost of the disk and of reads: state and next steps](plans/disk-and-reads.md)
-- [The download side of mass returns](plans/downloads.md)
+- [The download side of mass returns, and overload](plans/downloads.md)
 - [Idle channels: state and next steps](plans/idle-channels.md)
 - [Relays, contacts and overload: state and next steps](plans/relays-and-overload.md)
 - [Plan: the open wrong answers](plans/wrong-answers.md)
