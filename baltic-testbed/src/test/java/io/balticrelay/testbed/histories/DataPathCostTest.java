@@ -94,21 +94,21 @@ class DataPathCostTest {
         phones,
         POST_COUNT,
         Map.of(
-            Cost.WAKE_UPS, 5.5, Cost.RECEIVED_FRAMES, 2.7, Cost.FILE_READS, 0.1, Cost.SYNCS, 0.65));
+            Cost.WAKE_UPS, 4.5, Cost.RECEIVED_FRAMES, 2.7, Cost.FILE_READS, 0.1, Cost.SYNCS, 0.61));
     assertCosts(
         laptops,
         POST_COUNT,
         Map.of(
             Cost.WAKE_UPS,
-            10.5,
+            9.3,
             Cost.ENCODINGS,
             0.05,
             Cost.RECEIVED_FRAMES,
             4.2,
             Cost.FILE_READS,
-            1.1,
+            0.1,
             Cost.SYNCS,
-            2.2));
+            1.7));
   }
 
   @Test
