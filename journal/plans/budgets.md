@@ -11,11 +11,14 @@ Real processes on a busy machine, except for the histories. docs/budgets.md has 
 | 500 MB a month on demand | 245 to 257 MB, projected from three sessions. An earlier build took 202 to 211 MB. Sessions of 30 s take as much as those of 60 s, so about 50 KB more follow the post once; untraced. |
 | The newest page within 1 s | Behind a token bucket without added delay, in a script that was not kept: 0.11 to 0.14 s at 5 Mbit/s, and 0.25 to 0.38 s at 1 Mbit/s (three each). |
 | The metered phone's case | Passes: the phones downloaded 229 and 114 KB. The post took 36.4 s to save. |
-| 2,000 histories without a loss or wrong answer | Seeds from 3000000400000 at ebbfc079 had shown none when this was written, and two unsaved posts. |
+| 2,000 histories without a loss or wrong answer | **Not met.** 1,996 of the 2,000 seeds from 3000000400000 pass at ebbfc079. None has a loss, two have a wrong answer, and two an unsaved post. |
 | A recorded load with these options | Run with `scripts/bugs/record`; its one difference from the docs, an unreported backfill behind a gap, is now documented. |
 
 ## Next steps
-1. Fix [the cursor behind an earlier gap](../bugs/retention/surviving-cursor.md), which needs no budget.
+1. Fix the wrong answers, and run 2,000 new seeds (about 2.3 hours of one busy core). The two seeds reproduce at ebbfc079; I have read their steps, and found no cause yet.
+   - 3000000401332, `device_order`: the author cannot read its segments for 30 s, and posts in `former` and then in `crew` meanwhile.
+   - 3000000400663, `page_disagreement`: between d1, a cache whose limit was removed, and d7, which has lost its store and whose clock is 11 years ahead.
+   - [The cursor behind an earlier gap](../bugs/retention/surviving-cursor.md), which needs no budget.
 2. Two posts stayed unsaved in the histories at ebbfc079:
    - 3000000401035: a device unfollows an on-demand channel with an unsaved post, and stays on demand, so that the unfollow starts no download. The model counts it as a possible holder. Decide which is right.
    - 3000000401886: a private channel's drafts are never signed, after a removal, power losses, two appointments and a limit on the administrator. Untraced.
