@@ -67,6 +67,7 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [Second reading of five impossibility arguments](decisions/limits-second-reading.md)
 - [`post --lines` decodes its input](decisions/lines-input-encodings.md)
 - [Emulating access links cheaply](decisions/link-emulation.md)
+- [The cost of a live message, second attempt](decisions/live-message-cost.md)
 - [Larger batches and later retries while the CPU is short](decisions/load-delay.md)
 - [Returns that compete for uplinks](decisions/mass-returns.md)
 - [A measured NAT budget, and relief for overloaded relays](decisions/measured-nat-budget.md)
