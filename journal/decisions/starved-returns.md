@@ -34,3 +34,46 @@ the end on another.
 
 `findRepeats` had 31 s of that. It searched the index for the predecessor of each message whose author had none earlier in the same batch, which
 among 1,200 authors is most. `ReadPositions` now remembers each author's last message across batches.
+
+## Why a return is not halved
+
+A return with a core of its own, in ms of its first 12 s, under the profiler and before these changes:
+
+| | Compiler | Protocol thread | Disk threads | Verification | Collector | All |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0.1.0 | 760 | 2,050 | 310 | 550 | 110 | 4,300 |
+| bc3228e1 | 1,320 | 2,820 | 620 | 480 | 270 | 6,000 |
+
+The compiler translates about 7,300 methods to 3.5 MB. No package has a tenth of that: `reconciliation` has 9%, protobuf with its generated classes 9%,
+and the JDK's code for the start about 9%. Streams take 110 ms in all, protobuf 85 and class loading 55. Apart from the signatures, no method has 2%.
+
+| Tried, on one core, 15 alternating starts | CPU time to the first packet, ms | Verdict |
+| --- | --- | --- |
+| Unchanged | 302 | |
+| `-XX:-LogEvents` | 301 | No gain |
+| Also thresholds 30 times as high for the JDK's loaders, method handles, providers and regular expressions | 304 | No gain |
+| All thresholds 20 times as high | 228 | It slows the rest of a return (process-start.md), and Java 17 cannot lower them after the start. |
+
+## Wrong guesses
+
+- I expected the small requests to be the main cost of a starved return. Scheduling them was 2% of its profile.
+- The first two forms of the test for `UdpMonitor` passed without the fix, and the first fix failed the third: the transport noticed stalls only by its own timers.
+
+## Result
+
+On 28cf655c, without the profiler. Each phone has stored 180,000 messages. The gains include the testbed's part: its stores have no daily pass due. A
+device that has one runs it after its catch-up, at the old cost. Only the pass was measured apart; the other changes have counts in `StarvedReturnTest`.
+
+| | Before | After |
+| --- | --- | --- |
+| At 12% of a core: CPU time of the first 70 s; caught up after; requests (bc3228e1 with the fixes up to 697916d6; one run each) | 6.9 s; 62.8 s; 682 | 5.3 s; 47.1 s; 351 |
+| With a whole core: CPU time of the first 12 s (4dfb187f; alternating) | 6.4, 7.1, 6.9 s | 5.3, 4.8, 4.7 s |
+| RSS in those runs, MiB | 133 | 136 to 138 |
+
+`shared_core_fleet.py` with 40 devices on two cores, both releases at the same time, on a host with a load of 30 to 58. **0.1.0 is still faster.** No run has a violation.
+
+| Seed | Excess p50 / max, s | 0.1.0 | The nodes' CPU time, s | 0.1.0 | Without the device-stream readers | 0.1.0 |
+| --- | --- | --- | --- | --- | --- | --- |
+| 81 | 8.8 / 22.6 | 5.8 / 21.7 | 259 | 203 | 198 | 161 |
+| 82 | 15.1 / 34.7 | 7.1 / 13.6 | 278 | 189 | 155 | 113 |
+| 83 | 8.5 / 20.4 | 6.6 / 72.1 | 241 | 202 | 134 | 122 |
