@@ -138,6 +138,7 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 
 ## Measurements
 
+- [An app from the docs](measurements/app-from-the-docs.md)
 - [The baseline](measurements/baseline.md)
 - [The closing runs of the known bugs](measurements/closing-runs.md)
 - [What the fixes since c5910364 cost together](measurements/cost-of-fixes.md)
