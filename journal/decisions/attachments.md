@@ -60,7 +60,7 @@ but that of saving rose from 1.6 to 1.8 s to 2.3 to 5.0 s, because proxies and r
 A run of `LogPruner` passes its clock and the periods to `AttachmentPruner`, which stores one record for the attachments that the run sees first.
 A record for each attachment would put up to 100,000 keys into `state`. A file's modification time is a wall clock, which no deletion may trust.
 
-Only a device with the channel's log deletes. Sending the policy with the pin was rejected: such a holder would never hear of an extension, and would delete saved content.
+Sending the policy with the pin was rejected: such a holder would never hear of an extension, and would delete saved content.
 
 ## Tests
 
@@ -70,6 +70,34 @@ A wrong guess that a test caught: `FollowedChannels.getPriority` reports an on-d
 ## Costs
 
 - Proxies add 40% to the fetched bytes. The flood costs about 7,000 frames of 48 bytes for each photo, which is 2% of its transfers.
-- A holder refreshes its registration at both directories about every 14 s, even if it has no archived log.
+- A laptop that is a holder refreshes its registration at both directories about every 14 s, even if it has no archived log.
 - Every node lists `store/attachments` at its start, and loads the attachment classes.
 - A member's first pin in a channel changes its archive id, so the carriers of its archived logs visit it once more.
+
+## Readers that open a photo at once
+
+A trace showed each holder uploading five to ten copies of a photo, which takes 1.2 s at 20 Mbit/s. Its clients all asked for the same chunks in the same order,
+so they had nothing to give one another. Simulated `steady`, 2,000 devices, seed 4351, 50 s, 2,024 opens at the arrival of their posts; one run each:
+
+| Option | Open, p50; p99 | Save, p50; p99 |
+| --- | --- | --- |
+| Before | 1.43; 2.42 s | 1.63; 2.42 s |
+| Eight times the weight for a holder's requests | 1.39; 2.47 s | 1.49; 2.27 s |
+| That, and a random order with a mask of the stored chunks | 1.23; 2.04 s | 1.37; 2.10 s |
+| That, and one chunk for each request | 1.19; 1.83 s | 1.37; 1.85 s |
+| The last without the weight, and holders offer nothing for 0.7 s or until the photo is saved | 1.24; 2.16 s | 0.75; 2.39 s |
+| **The random order with single chunks, without the weight** (seed 4362) | 1.11; 1.74 s | 1.31; 1.98 s |
+
+The guess that the chain only needs priority was wrong: the holders' fan-out is the limit. The order is still nearly sequential while the holders themselves
+receive the chunks in order.
+
+## Holders after a change
+
+| Problem | Choice | Rejected by reasoning |
+| --- | --- | --- |
+| A holder without the log never pruned. | It asks for the signed policy in each run, and remembers the highest version. It deletes only on that run's answer. | An empty archive for each channel would be visited by every root. Carriers that push the policy would each visit the holders. |
+| After the author had deleted its copy, a revoked holder stayed. | The author keeps the list of holders. The new holder fetches from the others. | Holders that place their pins again after each revocation would multiply the copies. |
+| A limited device kept its pins. | The handover of a retirement, and then a deletion | |
+| A phone with an attachment registered every 11 to 16 s. | Every 60 to 90 s, marked by an even archive id. A stale route lasts that long too. | Without any registration, a phone that is the last holder could not be found. |
+
+In ten resting minutes of virtual time a phone sent 86.3 KB without an attachment. With one it sent 98.6 KB before, and 89.1 KB now.
