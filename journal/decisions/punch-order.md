@@ -89,3 +89,18 @@ I ran it with warm-ups that differ by multiples of 137 ms:
 The trace found a real bug. A joiner that assumes a direct path reported the ticket's address as its own observation, so three symmetric members took themselves
 for cones and attracted 20 relayed links each. The one late `caughtUp` that I traced is the known false head of a source that has delivered and left.
 **The seed is still marginal**, and its listed run passes partly by timing. What remains is that a relay's delay makes links look congested, so members open more of them.
+
+## Long round trips
+
+The limit of two open proposals made `SaturatedUplinkTest` fail: behind 2.4 s of queue each punch takes about 10 s, so a symmetric phone had its fourth
+direct source only after 40 s. The limit now grows by two for each second of the round trip. Eight seeds of that test's three cases, simulated:
+
+| Variant | Cases that miss the 60 s |
+| --- | --- |
+| Before the order of punches (3a6ba5ba) | 3 of 24 |
+| Two proposals | 5 |
+| A lease of three more round trips | 4 |
+| A budget of 10 MB | 5 |
+| More proposals (chosen) | 0 |
+
+The slowest cases still end 1 s before the deadline. `morning` was not run again.

@@ -21,6 +21,13 @@ record DashboardPage(RemoteWebDriver browser) {
     waitUntil("posting is enabled", () -> findElement("post-button").isEnabled());
   }
 
+  /** Clicks Unfollow and its confirmation, by a script so that they form no double click. */
+  void unfollowChannel(String channel) {
+    browser.executeScript(
+        "arguments[0].click(); arguments[0].click()",
+        browser.findElement(By.cssSelector("[data-key=" + channel + "] td:last-child button")));
+  }
+
   void submitPost(String text) {
     findElement("post-text").sendKeys(text, Keys.ENTER);
   }

@@ -112,7 +112,7 @@ class DashboardStateIT extends DashboardFixture {
     browser.navigate().refresh();
     waitForText(browser, "channels", "yard");
     assertThat(getDraft()).isEqualTo("for the yard");
-    browser.findElement(By.cssSelector("[data-key=yard] td:last-child button")).click();
+    new DashboardPage(browser).unfollowChannel("yard");
 
     waitForText(browser, "channel-name", "yard (not followed)");
     assertThat(findElement("post-button").isEnabled()).isFalse();

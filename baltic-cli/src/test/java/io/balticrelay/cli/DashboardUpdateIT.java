@@ -162,7 +162,7 @@ class DashboardUpdateIT extends DashboardFixture {
     openDashboard("contact");
     findElement("post-text").sendKeys("gate 4", Keys.ENTER);
     waitForText(browser, "messages", "not yet saved");
-    browser.findElement(By.cssSelector("[data-key=crew] td:last-child button")).click();
+    new DashboardPage(browser).unfollowChannel("crew");
     waitForText(browser, "channel-name", "not followed");
 
     for (String name : List.of("laptop1", "laptop2", "laptop3")) {
