@@ -15,7 +15,6 @@ That p99 is the second slowest of 133 returns. Without photos, an earlier build 
 
 ## Next steps
 
-1. Apply `attachments-fuzz-seed.patch`, which adds `PolicyFrame` to the fuzzer's seeds. It passes `ReleasedFramesTest` and `PeerInputFuzzTest`.
 2. Settle the p99 of `recent_ready_s` with several seeds. If it stays above 10%, look at `ServingQueues`: a link's attachment jobs are in order with its catch-up jobs.
 3. Opens at once: let a saturated holder offer each chunk to only two or three clients at first, and let a reader take a second proxy.
    A few opens take over 3 s, which is the timeout of a stalled download; they are untraced.
