@@ -52,3 +52,26 @@ A starved return also became dearer: with a tenth of a core, d141 spent 2.7 ms o
 
 Did the fixes of these causes, [the starved return's](../decisions/starved-returns.md) and [the load delay](../decisions/load-delay.md) remove the violations?
 The first and third causes do not occur on one host, and the run on 1,000 machines needs the answer first.
+
+## The second run
+
+ec1e01b6, the same file and power loss, on 100 other machines; one run. [The merged report](hundred-machines.json). **No violation.**
+
+| | bc3228e1 | ec1e01b6 | Target |
+| --- | --- | --- | --- |
+| Steady phase: excess p50 / p90 / p99, s | 7.3 / 19.8 / 47.4 | 3.6 / 6.3 / 17.2 | 2.5 and 7 at p50 and p99 |
+| Churn: p50 / p90 / p99 | 9.6 / 24.4 / 208 | 4.2 / 7.4 / 16.4 | |
+| After the power loss: p50 / p99 | 11.1 / 167 | 4.5 / 31.1 | |
+| Healthy live p50 / p99 in the steady phase, ms | 218 / 1,589 | 172 / 461 | |
+| Longest isolation, s; unfinished returns | 19.7; 9 | 14.8; 2 | |
+| The nodes' CPU time, s | 28,169 | 20,582 | |
+| Replicas; archive visits; heads | 99; 65,092; 47 million | 3; 50; 2.7 million | |
+| Fetched messages (simulated: 22.3 million); requests | 29.4 million; 389,319 | 22.5 million; 194,946 | |
+| Machines busy in the first minute; in the churn minute | 69%; 68% | 35%; 52% | |
+
+**Not all of that gain is the product's.** The second machines were faster: the Python loop took 0.28 s at the median, against about 0.4 s. The testbed
+no longer delivers packets to silent contacts, and its prepared stores no longer start a daily pass. The counts of replicas, visits, heads and requests fell to near the
+simulation's. No run separates the causes' shares of the excess.
+
+The median return still needs 1.1 s for its process to start, 1.1 s more to its first message, and 2.0 s beyond its transfer's bound. All three are CPU time on a shared core.
+The slowest returns of the whole run, up to 58 s, began during the partition, as they do in simulation. The three runs cost 86 core-hours.

@@ -1,4 +1,8 @@
 # Plan: the open wrong answers
 
-The fixes of F, G and H of [the closing runs](../measurements/closing-runs.md), and of three causes among [the histories with budgets](budgets.md), are applied.
-They still need the full suites. `docs/known-issues.md` lists what is open.
+`docs/known-issues.md` lists three, which were confirmed after the last changes of code: two seeds of the histories with budgets, and a cursor that survives the loss of a store.
+The other plans in this directory that name a patch have their fixes. Apply those first, and run the full suites and new histories.
+
+Smaller faults that [a first app](../measurements/app-from-the-docs.md) found: the error after an eviction blames retention, and `Authority`, which `approveRequest` needs, is not listed as stable.
+`SocketTransportTest.releasesDescriptors…` failed once with NIO on a loaded machine, and was not traced.
+An attachment's holder without the channel's log prunes by the newest policy that its neighbors have. No check has tried that with a stale neighbor after an extension.
