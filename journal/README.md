@@ -152,6 +152,7 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [What punches and handshakes cost](measurements/handshake-cpu.md)
 - [Traces of the failing random histories](measurements/history-traces.md)
 - [Store 5 on 100 one-core machines](measurements/hundred-machines.md)
+- [Independent runs with budgets and attachments](measurements/independent-runs.md)
 - [Loopback catch-up, the other systems, and the three interfaces](measurements/loopback-benchmarks.md)
 - [2,000 nodes on one machine](measurements/packed-nodes.md)
 - [Real power loss](measurements/power-loss.md)
