@@ -77,7 +77,7 @@ The record of 391004 lacks the field that would excuse its `unsaved_count`.
 - **Q. Documented.** An author with an erased store retried a batch, which was saved on a new branch. It then recovered the original branch with the same ids, and listed those posts for a second, until it had saved that branch again.
 
 A full run evicts in one to three caches and completes up to three `evict` calls, so the focused seeds carry most of that coverage.
-Since 6b2198d3 a limited holder hands its attachments over. Seeds 394002 to 394004 were checked with [a patch](../plans/limited-holder-check.patch) for that rule, written before their results.
+Since 6b2198d3 a limited holder hands its attachments over. Seeds 394002 to 394004 were checked with an exemption for that rule, written before their results.
 
 On 391007 and 391001, 70 of 72 mutations were detected. The mutation for the other two had chosen a post to which they do not apply; it is corrected, and causes both.
 The mutations were not run again after the later corrections.

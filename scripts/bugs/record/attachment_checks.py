@@ -63,6 +63,10 @@ class AttachmentChecks:
     def _is_intact(self, attachment: Attachment, disk: str, time: float) -> bool:
         return self._damage_times[attachment.put["size"]].get(disk, math.inf) > time
 
+    def _may_be_handed_over(self, attachment: Attachment, disk: str, time: float) -> bool:
+        """A holder that limits the channel deletes its copy once three other members have pinned it."""
+        return bool(self._checker.budgets.may_be_limited(self._checker.disks[disk]["node"], attachment.put["channel"], attachment.put["start"], time))
+
     def _check_states(self) -> None:
         """Checks the author's replies, and collects the holders."""
         checker = self._checker
@@ -130,6 +134,9 @@ class AttachmentChecks:
             if self._is_expired(attachment, event["time"]) or not self._is_intact(attachment, disk, event["time"]):
                 self._checker.excuses["attachment_copy_damaged_or_expired"] += 1
                 continue
+            if not is_own and self._may_be_handed_over(attachment, disk, event["time"]):
+                self._checker.excuses["attachment_of_limited_holder"] += 1
+                continue
             if event["type"] == "attachment_get":
                 is_missing = event["purpose"] == "offline" and event["received_count"] < event["size"]
             else:
@@ -151,6 +158,9 @@ class AttachmentChecks:
                 continue
             copies = {disk: start for disk, start in attachment.holder_disks.items() if self._is_intact(attachment, disk, time)}
             disks = [disk for disk in copies if checker.disks[disk]["time"] < time < checker.disks[disk]["end"]]
+            loss_times = {disk: min(fields["end"], self._damage_times[event["size"]].get(disk, math.inf)) for disk, fields in checker.disks.items()}
+            if sum(attachment.put["start"] < loss_time < time for loss_time in loss_times.values()) >= 3:
+                disks = [disk for disk in disks if not self._may_be_handed_over(attachment, disk, time)]
             if disks or checker.is_handed_over(copies, time):
                 self._report("attachment_lost", event, f"gets {event['status']} and {event['received_count']} bytes; intact holders: {disks}")
             else:
