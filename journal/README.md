@@ -14,6 +14,7 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [Idle channels: state and next steps](plans/idle-channels.md)
 - [Relays, contacts and overload: state and next steps](plans/relays-and-overload.md)
 - [Plan: CPU time of a return](plans/return-cpu.md)
+- [Plan: apply the fixes of the surviving cursor and the on-demand stall](plans/surviving-cursor.md)
 - [Plan: the run on 1,000 machines](plans/thousand-machines.md)
 - [Plan: the open wrong answers](plans/wrong-answers.md)
 
