@@ -7,6 +7,7 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 ## Plans
 
 - [Attachments: state and next steps](plans/attachments.md)
+- [Plan: two wrong answers of the histories with budgets](plans/budget-seeds.md)
 - [Plan: a phone's budgets](plans/budgets.md)
 - [Plan: CPU time of the data path](plans/data-path-cpu.md)
 - [The cost of the disk and of reads: state and next steps](plans/disk-and-reads.md)
