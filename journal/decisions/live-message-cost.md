@@ -56,3 +56,9 @@ The variants are one line each: the device class in `Channel.acceptsBatches`, an
 - I expected a quarter from batches for laptops. A channel has 4 messages a second and its own parent, so a batch of 200 ms has 1.45 messages.
 - A trace showed pushes 60 ms apart, and I blamed the pacer. The simulator's rates refuted that for a healthy fleet; the traced one lacked CPU time.
 - I did not replace the periodic scans by deadlines. The data plane's are 14% of the protocol thread's idle second, or 0.04% of a core, and each is also a retry.
+
+## The sync interval was reverted
+
+With 22e68fc9, `ProcessorShortageTest` failed for seed 1 of 8: a device's uplink was estimated at 141 KB/s, eight seconds after the shortage. I reverted that commit,
+which had come last, and the test passes again. **That is no fix.** The interval only changes the timing, and the fault is probably in `UplinkEstimator`: a device that has noticed no
+long stall of its own keeps for 60 s a capacity that its peers' stalls have caused. That was not traced. Fix it on fdb06b50, and then restore the interval with its gain in disk writes.

@@ -40,3 +40,4 @@ checked in each channel without retention, where one such channel used to turn t
 
 A second model read the change of `check_record.py` for these rows, but not the two new modules. It accepts them: each excuse needs the recorded
 fault or request that causes it, ends at a deadline of the promises, and hides no missing, repeated or reordered message.
+The five rows that were added after 22a7c092 were read only in this table, and the change for a limited holder's handover not at all.
