@@ -16,7 +16,6 @@ Real processes on a busy machine, except for the histories. docs/budgets.md has 
 
 ## Next steps
 1. Fix the wrong answers, and run 2,000 new seeds (about 2.3 hours of one busy core). The two seeds reproduce at ebbfc079; I have read their steps, and found no cause yet.
-   - 3000000401332, `device_order`: the author cannot read its segments for 30 s, and posts in `former` and then in `crew` meanwhile.
    - 3000000400663, `page_disagreement`: between d1, a cache whose limit was removed, and d7, which has lost its store and whose clock is 11 years ahead.
    - [The cursor behind an earlier gap](../bugs/retention/surviving-cursor.md), which needs no budget.
 2. Two posts stayed unsaved in the histories at ebbfc079:

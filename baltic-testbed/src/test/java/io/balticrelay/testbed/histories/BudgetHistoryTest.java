@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.balticrelay.node.BalticException;
 import io.balticrelay.node.BalticException.Reason;
 import io.balticrelay.node.Cursor;
+import io.balticrelay.node.HistoryQuery;
 import io.balticrelay.node.Message;
 import io.balticrelay.node.RetentionPolicies;
 import io.balticrelay.node.Subscription;
@@ -13,12 +14,14 @@ import io.balticrelay.protocol.broadcast.GossipFrame;
 import io.balticrelay.protocol.channel.FetchPriority;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.message.Dependency;
+import io.balticrelay.protocol.message.HeaderExtension;
 import io.balticrelay.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -133,19 +136,8 @@ class BudgetHistoryTest {
     postAndRead(phone, 1, phone);
     phone.application.evictChannel(channel);
     world.runFor(120_000);
-    ModelChannel other = new ModelChannel("other", null);
-    world.channels.add(other);
-    world.devices.forEach(
-        device -> device.application.followChannel(other, FetchPriority.NORMAL, 0));
-    List<Dependency> dependencies = new ArrayList<>();
-    world.frameRewriters.put(
-        phone,
-        frame -> {
-          if (frame instanceof GossipFrame gossip) {
-            dependencies.addAll(gossip.range().posts().get(0).header().dependencies());
-          }
-          return frame;
-        });
+    ModelChannel other = followOtherChannel();
+    List<Dependency> dependencies = recordDependencies(phone);
 
     ModelPost post = world.addPost(phone, other, "post#" + world.posts.size());
     world.runFor(10_000);
@@ -155,6 +147,38 @@ class BudgetHistoryTest {
     assertThat(dependencies)
         .extracting(Dependency::channel)
         .containsOnly(ChannelId.fromName(channel.name));
+  }
+
+  @Test
+  void dependencyOnDraftOfDamagedFeedIsAboveEveryFloor() {
+    ModelChannel other = followOtherChannel();
+    phone.application.limitChannel(channel, MAX_BYTES);
+    postAndRead(author, 30, phone);
+    long lastTimestampMillis = world.posts.get(29).timestampMillis;
+    author.setDisconnected(true);
+    author.hasDiskFault = true;
+    author.isUnreadable = path -> path.toString().contains(".segment");
+    for (int second = 0; second < 15; second++) {
+      CompletableFuture<?> unused = author.getNode().readHistory(channel.name, HistoryQuery.NEWEST);
+      world.runFor(1_000);
+    }
+    author.isUnreadable = path -> false;
+    for (ModelChannel target : List.of(channel, other)) {
+      ModelPost post = world.addPost(author, target, "post#" + world.posts.size());
+      world.awaitResult(author.application.submitPosts(List.of(post)));
+    }
+    List<Dependency> dependencies = recordDependencies(author);
+
+    author.setDisconnected(false);
+    world.runFor(60_000);
+
+    // The highest floor that the phone can have is at post 30.
+    assertThat(dependencies)
+        .isNotEmpty()
+        .noneMatch(
+            dependency ->
+                dependency.sequence() <= 30
+                    && dependency.draftTimestampMillis() <= lastTimestampMillis);
   }
 
   @Test
@@ -176,6 +200,29 @@ class BudgetHistoryTest {
     world.runFor(60_000);
 
     assertThat(world.posts.get(1).savedMillis).isEqualTo(ModelPost.NEVER);
+  }
+
+  private ModelChannel followOtherChannel() {
+    ModelChannel other = new ModelChannel("other", null);
+    world.channels.add(other);
+    world.devices.forEach(
+        device -> device.application.followChannel(other, FetchPriority.NORMAL, 0));
+    return other;
+  }
+
+  /** Returns a list that receives the dependencies of the ranges that {@code sender} pushes. */
+  private List<Dependency> recordDependencies(Device sender) {
+    List<Dependency> dependencies = new ArrayList<>();
+    world.frameRewriters.put(
+        sender,
+        frame -> {
+          if (frame instanceof GossipFrame gossip) {
+            dependencies.addAll(
+                HeaderExtension.getDependencies(gossip.range().posts().get(0).header()));
+          }
+          return frame;
+        });
+    return dependencies;
   }
 
   private List<Message> readAfter(Cursor cursor) {

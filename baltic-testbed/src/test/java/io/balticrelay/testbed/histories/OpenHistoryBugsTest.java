@@ -16,7 +16,6 @@ class OpenHistoryBugsTest {
   @ParameterizedTest(name = "seed {0}: {1}")
   @CsvSource({
     "3000000400663, page_disagreement",
-    "3000000401332, device_order",
     "3000000401035, unsaved",
     "3000000401886, unsaved"
   })
