@@ -18,7 +18,7 @@ for another channel, so a post must be able to name a predecessor that has no se
 The post id alone is a bad tag. An application that retries a lost post after a restore reuses it, and the retry then depends
 on the message that waits for it.
 
-The header is fixed when the application posts, except for the clock of a device that is behind. So a post that is signed again
+The header is fixed when the application posts, except for the clock of a device that is behind, which is stored before signing. So a post that is signed again
 after a failed sync is normally the same message, as in format 1.
 
 ## Releases

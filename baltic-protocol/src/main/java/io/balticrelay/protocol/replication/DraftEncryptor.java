@@ -7,14 +7,12 @@ import io.balticrelay.protocol.channel.StatusFrame;
 import io.balticrelay.protocol.context.Timer;
 import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.reconciliation.RosterCheck;
-import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives the drafts of a private channel their key, after a {@link RosterCheck} that began when they
@@ -37,13 +35,12 @@ final class DraftEncryptor {
   private final NodeContext context;
   private final StatementSet statements;
   private final ForkGuard guard;
+  private final DraftRewriter rewriter;
   private final Timer retryTimer;
   private final RosterCheck rosterCheck;
 
   /** The unencrypted drafts that existed when the present round of {@link #rosterCheck} began. */
   private final Set<Post> coveredDrafts = Collections.newSetFromMap(new IdentityHashMap<>());
-
-  private boolean isSyncing;
 
   /** The required statements for which {@link #checkKeyPropagation} has last succeeded. */
   private List<Long> spreadStatements = List.of();
@@ -51,7 +48,13 @@ final class DraftEncryptor {
   private long keyDeadlineMillis = -1;
 
   /** Takes the {@code retryTimer} that tries to sequence the drafts again. */
-  DraftEncryptor(Channel channel, StatementSet statements, ForkGuard guard, Timer retryTimer) {
+  DraftEncryptor(
+      Channel channel,
+      StatementSet statements,
+      ForkGuard guard,
+      DraftRewriter rewriter,
+      Timer retryTimer) {
+    this.rewriter = rewriter;
     this.retryTimer = retryTimer;
     this.channel = channel;
     this.context = channel.getContext();
@@ -66,7 +69,7 @@ final class DraftEncryptor {
 
   /** Encrypts at most the first {@code maxCount} of {@code drafts}, unless they must still wait. */
   void encryptDrafts(Deque<Post> drafts, int maxCount) {
-    if (isSyncing) {
+    if (rewriter.isSyncing()) {
       return;
     }
     boolean isChecked = checkRoster(drafts);
@@ -74,47 +77,18 @@ final class DraftEncryptor {
     if (!isChecked) {
       return;
     }
-    Map<Long, Post> encryptedPosts = new HashMap<>();
-    context.tryStoreOperation(
-        () -> {
-          for (Post draft : drafts) {
-            Post encrypted =
-                encryptedPosts.size() < maxCount && coveredDrafts.contains(draft) && needsKey(draft)
-                    ? context.getPrivacyPolicy().encryptDraft(channel.getId(), statements, draft)
-                    : null;
-            if (encrypted == null) {
-              return;
-            }
-            context.getStore().getOutbox().replacePost(channel.getId(), encrypted);
-            coveredDrafts.remove(draft);
-            encryptedPosts.put(draft.id(), encrypted);
-          }
-        });
-    if (encryptedPosts.isEmpty()) {
-      return;
-    }
-    isSyncing = true;
-    context
-        .getStore()
-        .syncWrites(
-            channel.getId(),
-            failure -> {
-              isSyncing = false;
-              if (failure == null) {
-                replaceDrafts(drafts, encryptedPosts);
-                retryTimer.scheduleWithin(0);
-              }
-            });
+    rewriter.rewriteDrafts(drafts, maxCount, this::encryptDraft);
   }
 
-  private static void replaceDrafts(Deque<Post> drafts, Map<Long, Post> replacements) {
-    Deque<Post> reversedPrefix = new ArrayDeque<>();
-    while (!replacements.isEmpty() && !drafts.isEmpty()) {
-      Post draft = drafts.removeFirst();
-      Post replacement = replacements.remove(draft.id());
-      reversedPrefix.addFirst(replacement == null ? draft : replacement);
+  private @Nullable Post encryptDraft(Post draft) {
+    Post encrypted =
+        coveredDrafts.contains(draft) && needsKey(draft)
+            ? context.getPrivacyPolicy().encryptDraft(channel.getId(), statements, draft)
+            : null;
+    if (encrypted != null) {
+      coveredDrafts.remove(draft);
     }
-    reversedPrefix.forEach(drafts::addFirst);
+    return encrypted;
   }
 
   /** Returns whether the peers have had the time to receive the keys of the encrypted drafts. */

@@ -157,7 +157,7 @@ final class OwnFeed {
       addPrunedBranches(head, branches);
       for (Post draft : drafts) {
         MessageHeader header =
-            completeHeader(draft, previous, clock, newest, posts.isEmpty() ? branches : List.of());
+            completeHeader(draft, previous, clock, posts.isEmpty() ? branches : List.of());
         clock = header == null ? clock : header.clock();
         posts.add(draft.withHeader(header));
       }
@@ -182,27 +182,19 @@ final class OwnFeed {
   }
 
   /**
-   * A clock that the draft already has is kept, so that signing it again after a power loss gives
-   * the same message. For the same reason a post from the outbox of release 0.1.0 gets no header.
+   * The clock of the draft is kept, so that signing it again after a power loss gives the same
+   * message. For the same reason a post from the outbox of release 0.1.0 gets no header.
    */
   private @Nullable MessageHeader completeHeader(
-      Post post,
-      @Nullable FeedPosition head,
-      long previousClock,
-      @Nullable MessageHeader newest,
-      List<Dependency> branches) {
+      Post post, @Nullable FeedPosition head, long previousClock, List<Dependency> branches) {
     MessageHeader draft = post.header();
     if (draft == null) {
       return null;
     }
-    long clock =
-        draft.clock() > 0
-            ? draft.clock()
-            : channel.getClock().computeClock(draft.timestampMillis(), newest);
     MessageHeader header =
         new MessageHeader(
             draft.timestampMillis(),
-            Math.min(MessageHeader.MAX_CLOCK, Math.max(clock, previousClock + 1)),
+            Math.min(MessageHeader.MAX_CLOCK, Math.max(draft.clock(), previousClock + 1)),
             draft.dependencies(),
             draft.keyEpoch(),
             draft.extension().concat(log.findRepeatMarks(post, head)));
@@ -227,13 +219,7 @@ final class OwnFeed {
       posts.add(
           header == null || signed == null
               ? draft
-              : draft.withHeader(
-                  new MessageHeader(
-                      header.timestampMillis(),
-                      signed.clock(),
-                      header.dependencies(),
-                      header.keyEpoch(),
-                      header.extension())));
+              : draft.withHeader(DraftHeaders.setClock(header, signed.clock())));
     }
     return posts;
   }

@@ -182,6 +182,41 @@ class BudgetHistoryTest {
   }
 
   @Test
+  void offlinePostKeepsItsClockAfterPowerLoss() throws IOException {
+    author.closeProcess();
+    postAndRead(phone, 1, phone);
+    author.startProcess(true);
+    ModelPost post = world.addPost(author, channel, "post#" + world.posts.size());
+    world.awaitResult(author.application.submitPosts(List.of(post)));
+    List<Long> clocks = new ArrayList<>();
+    world.frameRewriters.put(
+        author,
+        frame -> {
+          if (frame instanceof GossipFrame gossip && gossip.range().author().equals(author.id)) {
+            clocks.add(gossip.range().posts().get(0).header().clock());
+          }
+          return frame;
+        });
+    author.setDisconnected(false);
+    for (int waitMillis = 0; clocks.isEmpty() && waitMillis < 30_000; waitMillis++) {
+      world.runFor(1);
+    }
+    long firstClock = clocks.get(0);
+    clocks.clear();
+
+    for (Device device : world.devices) {
+      device.losePower();
+    }
+    world.devices.stream().filter(device -> device != author).forEach(Device::bringOnline);
+    world.runFor(10_000);
+    postAndRead(phone, 1, phone);
+    author.bringOnline();
+    world.runFor(30_000);
+
+    assertThat(clocks).containsOnly(firstClock);
+  }
+
+  @Test
   void limitedDeviceIsNoHolderWhileReadErrorDelaysItsOptions() {
     postAndRead(author, 1, phone);
     // Two other members cannot complete the handover, so the log is not marked as a cache.

@@ -14,11 +14,7 @@ class OpenHistoryBugsTest {
   private static final Duration SEED_TIMEOUT = Duration.ofMinutes(2);
 
   @ParameterizedTest(name = "seed {0}: {1}")
-  @CsvSource({
-    "3000000400663, page_disagreement",
-    "3000000401035, unsaved",
-    "3000000401886, unsaved"
-  })
+  @CsvSource({"3000000401035, unsaved", "3000000401886, unsaved"})
   @ExpectedFailure("a random history breaks a promise")
   void historyKeepsThePromises(long seed, String knownViolation) {
     assertNoViolation(seed, knownViolation);
