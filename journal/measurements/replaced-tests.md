@@ -2041,3 +2041,9 @@ and exactly that of a repeat afterwards, instead of any mark. Its faults and tim
 The cone end now probes at half the rate, and only after the symmetric end has tested its sockets. `BirthdayPuncherTest` therefore expects 96 probes in 99 ms instead of 160,
 and its stages start after the test's timeout of 1.2 s. Its limits on probes, sockets and descriptors are unchanged. A full NAT now ends the punch, so that case is its own test.
 In `HolePunchTest`, a punch starts after four one-way delays instead of three, and the rejections that replace all sources come two at a time.
+
+## The prefix hash of a gap
+
+`FloorTest.leavesOutOneOffsetBeforeFirstMessageAfterGap` required a gap to have its predecessor's hash, which let [a cursor survive behind another log's gap](../bugs/retention/surviving-cursor.md).
+It now requires another hash, and the same one after a rebuild of the index. The expected failure `BudgetHistoryTest.cursorBehindEarlierGapIsToldOfPrunedFeed` required `PRUNED`.
+As `cursorBehindGapOfLostStoreIsRejected` it requires exactly `OFFSET_MISMATCH`, after the same steps. Neither change has had a second reading.

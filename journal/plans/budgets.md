@@ -15,8 +15,7 @@ Real processes on a busy machine, except for the histories. docs/budgets.md has 
 | A recorded load with these options | Run with `scripts/bugs/record`; its one difference from the docs, an unreported backfill behind a gap, is now documented. |
 
 ## Next steps
-1. Fix the remaining wrong answer, and run 2,000 new seeds (about 2.3 hours of one busy core).
-   - [The cursor behind an earlier gap](../bugs/retention/surviving-cursor.md), which needs no budget.
+1. Run 2,000 new seeds (about 2.3 hours of one busy core).
 2. Two posts stayed unsaved in the histories at ebbfc079:
    - 3000000401035: a device unfollows an on-demand channel with an unsaved post, and stays on demand, so that the unfollow starts no download. The model counts it as a possible holder. Decide which is right.
    - 3000000401886: a private channel's drafts are never signed, after a removal, power losses, two appointments and a limit on the administrator. Untraced.

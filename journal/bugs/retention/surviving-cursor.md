@@ -12,16 +12,23 @@ from the description, without `max_bytes`. A reader has had only its device's ow
 | Decide by the channels that were followed before the start | Not built: `baltic follow` on a stopped node looks the same, and an unfollow hides the reader. |
 | Decide by `identity/served-offsets`, which outlasts the store | Chosen. A first opening covers floors only if no log has served a message of the channel. |
 
-## Open: a cursor behind an earlier gap
-A gap adds nothing to the prefix hash. A cursor therefore also survives if the lost log and the new one each have a gap and the same messages before it, in any order, although the new gap covers more.
-`BudgetHistoryTest.cursorBehindEarlierGapIsToldOfPrunedFeed` is an expected failure: the reader gets an author's fourth message, and no notice of its second and third.
-It needs peers that still hold every message that the reader has had, and have pruned an unread one. None of the random histories has shown it.
+## A cursor behind an earlier gap
+A gap added nothing to the prefix hash. A cursor therefore also survived if the lost log and the new one each had a gap and the same messages before it, although the new gap covered more.
+In `BudgetHistoryTest.cursorBehindGapOfLostStoreIsRejected`, the reader got an author's fourth message, and no notice of its second and third. None of the random histories had shown it.
 
-| Untried option | Expected result |
+The rule: a gap is valid only in the log that wrote it. Its record stores a random salt, which the gap's offset adds to the prefix hash. The device stream's hash and the
+served offsets are derived from that hash, and need no change.
+
+| Option | Result |
 | --- | --- |
-| A gap for each floor, none covering another | Misses a feed that has a floor in both logs. |
-| A second, deferred gap before each floor's first successor | One deferred gap also covers the other floors, and readers are told twice. |
-| A random term in the prefix hash for each new gap, stored in its record | Should be exact. It changes the index, the tombstones, the device stream's hash and the simulator's log. |
+| A gap for each floor, none covering another | Not built: it misses a feed that has a floor in both logs. |
+| A second, deferred gap before each floor's first successor | Not built: one deferred gap also covers the other floors, and readers are told twice. |
+| A hash of the gap's floor as the term | Not built: a gap also covers floors that arrive after the reader's last message, so equal terms would not mean equal gaps. |
+| A random term, added at the first message after the gap | Not built: the cursor of a `PRUNED` error lies at the gap itself, and would survive. |
+| A random term at the gap's offset | Chosen. It takes 4 bytes in the header, and the unused half of a word in the index row. Gaps of earlier builds have the term 0, so their cursors stay valid. |
+
+The reader gets `OFFSET_MISMATCH`, not `PRUNED`: a sum does not show whether the gaps or the messages differ. It reads again from the start, and like any such reader is not told of what was removed before.
+The cost is a needless `OFFSET_MISMATCH` when the new gap stands for the same messages, also after the import of a segment that damage has detached from the log.
 
 ## A limit, found by reading
 - A restore of the whole data directory from before the channel's first read removes the served offsets too.

@@ -299,7 +299,8 @@ public final class ChannelReader {
 
   /**
    * Returns a hash of the authors, post ids and payloads of the messages up to {@code offset}, or 0
-   * for offset 0. It depends neither on their order, nor on damage, nor on pruning.
+   * for offset 0. It depends neither on their order, nor on damage, nor on pruning. Each gap adds a
+   * random term, so no other log has the hash of an offset from there on.
    *
    * @throws IllegalArgumentException unless {@code offset} is from 0 to the message count
    * @throws PrunedOffsetException if {@code offset} is below {@link #getFloorOffset}

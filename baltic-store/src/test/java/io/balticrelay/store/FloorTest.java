@@ -245,13 +245,14 @@ class FloorTest extends SmallStoreFixture {
     store.appendSingly(List.of(TestMessage.createAt(BOB, null, 99, 99)));
     store.restartStore();
     store.appendSingly(feed.subList(10, 20));
+    int gapHash = store.getReader().getPrefixHash(5);
 
     for (int round = 0; round < 2; round++) {
       ChannelReader reader = store.getReader();
       assertThat(reader.read(0, 99, 99_999)).hasSize(4);
       assertThat(reader.read(4, 99, 99_999)).isEmpty();
       assertThat(LongStream.rangeClosed(1, 15).filter(reader::isGap)).containsExactly(5L);
-      assertThat(reader.getPrefixHash(5)).isEqualTo(reader.getPrefixHash(4));
+      assertThat(reader.getPrefixHash(5)).isEqualTo(gapHash).isNotEqualTo(reader.getPrefixHash(4));
       assertThat(reader.read(5, 99, 99_999)).hasSize(10).first().matches(m -> m.sequence() == 11);
       store.rebuildIndex();
     }

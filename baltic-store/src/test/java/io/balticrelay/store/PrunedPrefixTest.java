@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -104,6 +105,38 @@ class PrunedPrefixTest extends SmallStoreFixture {
         .isEqualTo(ChannelLog.TombstoneResult.PRUNED);
     store.appendSingly(feed.subList(0, 4));
     assertThat(readPostIds(store.getReader().getFloorOffset())).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsSaltedHashesOfGapsAcrossPruningAndRebuild(boolean endsAtGap) throws IOException {
+    store.appendSingly(feed.subList(0, 2));
+    store.getLog().addFloor(createPrunedFloor(4), true, true);
+    store.appendSingly(feed.subList(4, 6));
+    store.getLog().addFloor(createPrunedFloor(8), true, false);
+    store.appendSingly(feed.subList(8, endsAtGap ? 8 : 10));
+    assertThat(store.syncStore()).isNull();
+    assertThat(listGaps()).containsExactly(3L, 4L, 7L);
+    List<Integer> hashes = new ArrayList<>();
+    for (long offset = 0; offset <= store.getReader().getMessageCount(); offset++) {
+      hashes.add(store.getReader().getPrefixHash(offset));
+    }
+    assertThat(hashes).doesNotHaveDuplicates();
+
+    store.rebuildIndex();
+    assertPrefixHashes(hashes);
+    store.pruneBefore(store.getLog().getAppendPosition());
+    assertThat(store.getReader().getFloorOffset()).isEqualTo(hashes.size() - 1);
+    assertPrefixHashes(hashes);
+    store.rebuildIndex();
+    assertPrefixHashes(hashes);
+  }
+
+  private void assertPrefixHashes(List<Integer> hashes) {
+    for (int offset = 1; offset < hashes.size(); offset++) {
+      assertThat(store.getReader().hasPrefix(offset, hashes.get(offset))).isTrue();
+      assertThat(store.getReader().hasPrefix(offset, hashes.get(offset - 1))).isFalse();
+    }
   }
 
   @Test

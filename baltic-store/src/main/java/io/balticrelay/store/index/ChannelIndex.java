@@ -576,7 +576,7 @@ public final class ChannelIndex {
             end.position(),
             end.headerBytes(),
             offset,
-            end.prefixHash(),
+            end.prefixHash() + byFeed.getGapSalt(),
             end.payloadBytes(),
             end.newestClock(),
             end.newestTimestamp());

@@ -78,7 +78,7 @@ public final class IndexView {
     }
     Extent extent = getExtentAt(offset);
     return extent.isGap(offset)
-        ? getPrefixHash(offset - 1)
+        ? getPrefixHash(offset - 1) + extent.getGapSalt()
         : extent.getPrefixHash(extent.getSequence(offset));
   }
 

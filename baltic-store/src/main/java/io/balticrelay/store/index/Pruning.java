@@ -33,6 +33,7 @@ public record Pruning(LogPrefix floor, List<BranchFloor> branchFloors) {
       Extent extent = new Extent(row);
       lastOffset = extent.getLastOffset();
       if (extent.getCount() == 0) {
+        prefixHash += extent.getGapSalt();
         continue;
       }
       lastExtents.put(List.of(extent.getAuthor(), (long) extent.getBranch()), extent);

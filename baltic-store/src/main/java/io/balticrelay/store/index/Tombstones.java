@@ -252,7 +252,9 @@ public final class Tombstones {
       }
       while (offset < extent.getLastOffset()) {
         offset++;
-        if (!extent.isGap(offset)) {
+        if (extent.isGap(offset)) {
+          word += Rows.joinWords(extent.getGapSalt(), 0);
+        } else {
           long sequence = extent.getSequence(offset);
           word = Rows.joinWords(extent.getPrefixHash(sequence), extent.getShortPostId(sequence));
         }

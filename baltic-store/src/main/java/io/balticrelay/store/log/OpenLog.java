@@ -37,6 +37,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -350,7 +351,10 @@ public final class OpenLog implements Closeable {
               RECORD_OVERHEAD_BYTES + range.range().getPayloadBytes(),
               context.limits().getHeadroomBytes());
     }
-    RecordHeader written = writer.appendRecord(header, range);
+    // The salt is odd, because 0 stands for none.
+    RecordHeader salted =
+        header.isGap() ? header.withGapSalt(ThreadLocalRandom.current().nextInt() | 1) : header;
+    RecordHeader written = writer.appendRecord(salted, range);
     ActiveSegment segment = writer.getSegment();
     updateIndex(() -> index.addRecord(written, segment.getEndPosition(), segment.getHeaderBytes()));
   }

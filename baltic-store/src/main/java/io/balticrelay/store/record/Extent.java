@@ -14,7 +14,10 @@ public final class Extent {
   private static final int KEY_LENGTH = 3;
   private static final int BODY_BYTES = 7;
 
-  /** 0 for messages without offsets, or else 1 plus the code of their {@link Arrival}. */
+  /**
+   * The high half is {@link #getGapSalt}. The low half is 0 for messages without offsets, or else 1
+   * plus the code of their {@link Arrival}.
+   */
   private static final int DELIVERY = 8;
 
   private static final int PAYLOAD_BYTES = 9;
@@ -52,10 +55,11 @@ public final class Extent {
     row[5] = position;
     row[6] = header.isGapDeferred() ? DEFERRED_GAP_INDEX : start;
     row[BODY_BYTES] = header.bodyBytes();
-    row[DELIVERY] =
+    int delivery =
         header.isFloor() || Placement.isRepeated(header.placements()[start])
             ? 0
-            : 1L + Placement.getArrival(header.placements()[start]).code;
+            : 1 + Placement.getArrival(header.placements()[start]).code;
+    row[DELIVERY] = Rows.joinWords(start == 0 ? header.gapSalt() : 0, delivery);
     long[] postIds = header.postIds();
     long[] timestamps = header.timestamps();
     long[] clocks = header.clocks();
@@ -79,7 +83,7 @@ public final class Extent {
     copy[0] = Rows.OFFSET;
     System.arraycopy(row, offsetKeyStart, copy, feedKeyStart, KEY_LENGTH);
     System.arraycopy(row, feedKeyStart, copy, offsetKeyStart, KEY_LENGTH);
-    int prefixHash = previousPrefixHash;
+    int prefixHash = previousPrefixHash + getGapSalt();
     boolean isDelivered = isDelivered();
     long[] postIds = header.postIds();
     for (int word = FIRST_MESSAGE, index = getFirstIndex(); word < copy.length; word++, index++) {
@@ -118,7 +122,7 @@ public final class Extent {
   }
 
   public boolean isDelivered() {
-    return row[DELIVERY] != 0;
+    return (int) row[DELIVERY] != 0;
   }
 
   public Arrival getArrival() {
@@ -138,6 +142,11 @@ public final class Extent {
   /** Takes an offset of which this is the first extent that ends at it or later. */
   public boolean isGap(long offset) {
     return !isDelivered() || offset <= getLastOffset() - getCount();
+  }
+
+  /** Returns what this extent's gap adds to the prefix hash, or 0 if it has no gap. */
+  public int getGapSalt() {
+    return (int) (row[DELIVERY] >>> Integer.SIZE);
   }
 
   /** Returns whether this is the gap of a floor whose first successor follows another gap. */

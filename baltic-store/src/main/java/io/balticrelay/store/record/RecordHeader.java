@@ -23,6 +23,8 @@ import java.util.Objects;
  * @param isGap for a floor, whether readers must be told of it; for messages, whether an offset is
  *     left out before them to tell readers that
  * @param isGapDeferred for a floor, whether its first successor also follows a gap
+ * @param gapSalt the random term that the record's gap adds to the prefix hash, or 0. A gap also
+ *     covers later floors, so a cursor behind it must not be valid behind another log's gap.
  * @param floorReason a floor's reason. The gap of a floor with a known one takes an offset at once,
  *     and otherwise before the floor's first successor.
  * @param credential the encoded credential of a floor or of a feed's first message, else empty
@@ -40,6 +42,7 @@ public record RecordHeader(
     int format,
     boolean isGap,
     boolean isGapDeferred,
+    int gapSalt,
     FeedFloor.Reason floorReason,
     MemberId author,
     long firstSequence,
@@ -69,11 +72,14 @@ public record RecordHeader(
   /** The position of {@code floorReason} in the flags. */
   private static final int REASON_SHIFT = 2;
 
-  /** The higher flags are reserved. */
   private static final int DEFERRED_GAP_FLAG = 16;
 
+  /** The higher flags are reserved. */
+  private static final int GAP_SALT_FLAG = 32;
+
   private static final int MAX_FLAGS =
-      DEFERRED_GAP_FLAG
+      GAP_SALT_FLAG
+          | DEFERRED_GAP_FLAG
           | GAP_FLAG
           | FLOOR_TIMESTAMP_FLAG
           | (FeedFloor.Reason.PRUNED.code << REASON_SHIFT);
@@ -131,7 +137,7 @@ public record RecordHeader(
             floor.hash(),
             floor.clock(),
             floor.timestampMillis())
-        .copyWith(isGap, isGapDeferred, floor.reason(), 0, 0);
+        .copyWith(isGap, isGapDeferred, 0, floor.reason(), 0, 0);
   }
 
   /** Reads either format. Format 3 has a zero where format 2 has the first sequence number. */
@@ -147,6 +153,7 @@ public record RecordHeader(
       firstSequence =
           WireReader.requireRange("firstSequence", reader.readVarint(), 1, Long.MAX_VALUE);
     }
+    int gapSalt = (flags & GAP_SALT_FLAG) == 0 ? 0 : reader.readInt();
     int previousShortHash = firstSequence == 1 ? 0 : reader.readInt();
     byte[] credential = firstSequence == 1 ? reader.readBytes(CREDENTIAL_BYTES) : NO_CREDENTIAL;
     int minCount = format == 3 && firstSequence > 1 ? 0 : 1;
@@ -173,6 +180,7 @@ public record RecordHeader(
             .copyWith(
                 (flags & GAP_FLAG) != 0,
                 (flags & DEFERRED_GAP_FLAG) != 0,
+                gapSalt,
                 FeedFloor.Reason.fromCode(
                     (int)
                         WireReader.requireRange(
@@ -203,11 +211,15 @@ public record RecordHeader(
       writer.writeByte(
           (isGap ? GAP_FLAG : 0)
               | (isGapDeferred ? DEFERRED_GAP_FLAG : 0)
+              | (gapSalt == 0 ? 0 : GAP_SALT_FLAG)
               | (floorTimestamp == floorClock ? 0 : FLOOR_TIMESTAMP_FLAG)
               | (floorReason.code << REASON_SHIFT));
       writer.writeVarint(previousBranch + 1L);
     }
     writer.writeVarint(firstSequence);
+    if (gapSalt != 0) {
+      writer.writeInt(gapSalt);
+    }
     if (firstSequence == 1) {
       writer.writeBytes(credential);
     } else {
@@ -238,16 +250,21 @@ public record RecordHeader(
   }
 
   public RecordHeader withSizes(int newBodyBytes, long newSyncedBytes) {
-    return copyWith(isGap, isGapDeferred, floorReason, newBodyBytes, newSyncedBytes);
+    return copyWith(isGap, isGapDeferred, gapSalt, floorReason, newBodyBytes, newSyncedBytes);
   }
 
   public RecordHeader withGap() {
-    return copyWith(true, isGapDeferred, floorReason, bodyBytes, syncedBytes);
+    return copyWith(true, isGapDeferred, gapSalt, floorReason, bodyBytes, syncedBytes);
+  }
+
+  public RecordHeader withGapSalt(int newGapSalt) {
+    return copyWith(isGap, isGapDeferred, newGapSalt, floorReason, bodyBytes, syncedBytes);
   }
 
   private RecordHeader copyWith(
       boolean newIsGap,
       boolean newIsGapDeferred,
+      int newGapSalt,
       FeedFloor.Reason newFloorReason,
       int newBodyBytes,
       long newSyncedBytes) {
@@ -255,6 +272,7 @@ public record RecordHeader(
         format,
         newIsGap,
         newIsGapDeferred,
+        newGapSalt,
         newFloorReason,
         author,
         firstSequence,
@@ -319,6 +337,7 @@ public record RecordHeader(
         format,
         false,
         false,
+        0,
         FeedFloor.Reason.UNKNOWN,
         author,
         firstSequence,

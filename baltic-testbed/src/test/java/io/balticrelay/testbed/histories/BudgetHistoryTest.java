@@ -15,7 +15,6 @@ import io.balticrelay.protocol.channel.FetchPriority;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.message.Dependency;
 import io.balticrelay.protocol.message.HeaderExtension;
-import io.balticrelay.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -81,12 +80,11 @@ class BudgetHistoryTest {
   void cursorThatSurvivesLossOfStoreIsToldOfPrunedFeed() throws IOException {
     applyRetention();
 
-    assertCursorIsToldOfFeedPrunedBeforeLossOfStore();
+    assertReadFailsAfterPruningAndLossOfStore(Reason.PRUNED);
   }
 
   @Test
-  @ExpectedFailure("a gap adds nothing to the prefix hash, so the new one passes for the old one")
-  void cursorBehindEarlierGapIsToldOfPrunedFeed() throws IOException {
+  void cursorBehindGapOfLostStoreIsRejected() throws IOException {
     applyRetention();
     phone.closeProcess();
     postAndRead(author, 1, author);
@@ -94,7 +92,7 @@ class BudgetHistoryTest {
     phone.bringOnline();
     world.runFor(30_000);
 
-    assertCursorIsToldOfFeedPrunedBeforeLossOfStore();
+    assertReadFailsAfterPruningAndLossOfStore(Reason.OFFSET_MISMATCH);
   }
 
   private void applyRetention() {
@@ -105,7 +103,7 @@ class BudgetHistoryTest {
   }
 
   /** The reader has had only the phone's own posts, which reach the peers late and so are kept. */
-  private void assertCursorIsToldOfFeedPrunedBeforeLossOfStore() throws IOException {
+  private void assertReadFailsAfterPruningAndLossOfStore(Reason expectedReason) throws IOException {
     phone.application.followChannel(channel, FetchPriority.ON_DEMAND, 0);
     phone.setDisconnected(true);
     postAndRead(phone, 2, phone);
@@ -128,7 +126,7 @@ class BudgetHistoryTest {
     assertThatThrownBy(() -> readAfter(ownMessages.get(1).cursor()))
         .isInstanceOfSatisfying(
             BalticException.class,
-            failure -> assertThat(failure.getReason()).isEqualTo(Reason.PRUNED));
+            failure -> assertThat(failure.getReason()).isEqualTo(expectedReason));
   }
 
   @Test
