@@ -16,8 +16,7 @@ Real processes on a busy machine, except for the histories. docs/budgets.md has 
 
 ## Next steps
 1. Run 2,000 new seeds (about 2.3 hours of one busy core).
-2. Two posts stayed unsaved in the histories at ebbfc079:
-   - 3000000401035: a device unfollows an on-demand channel with an unsaved post, and stays on demand, so that the unfollow starts no download. The model counts it as a possible holder. Decide which is right.
+2. A post stayed unsaved in the histories at ebbfc079:
    - 3000000401886: a private channel's drafts are never signed, after a removal, power losses, two appointments and a limit on the administrator. Untraced.
 3. An author that lacks a part of its feed marks every later post as a possible repeat, so a cache with a full filter takes them as backfill. A post with a generated id could omit the mark.
    That decision must be stored with the draft: otherwise a draft that is signed again after a power loss differs from its first signing, and forks the feed. Posts with a key would keep the mark.

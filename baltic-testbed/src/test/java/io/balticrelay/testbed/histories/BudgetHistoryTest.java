@@ -235,6 +235,23 @@ class BudgetHistoryTest {
     assertThat(world.posts.get(1).savedMillis).isEqualTo(ModelPost.NEVER);
   }
 
+  @Test
+  void unfollowedOnDemandChannelWithUnsavedPostCanBeRecruited() {
+    List.of(4, 5).forEach(index -> world.devices.get(index).closeProcess());
+    author.application.followChannel(channel, FetchPriority.ON_DEMAND, 0);
+    phone.application.followChannel(channel, FetchPriority.ON_DEMAND, 0);
+    world.runFor(10_000);
+    postAndRead(phone, 1, phone);
+    postAndRead(author, 1, author);
+    world.runFor(60_000);
+    assertThat(world.posts).allMatch(post -> post.savedMillis == ModelPost.NEVER);
+
+    phone.application.unfollowChannel(channel);
+    world.runFor(60_000);
+
+    assertThat(world.posts.get(1).savedMillis).isNotEqualTo(ModelPost.NEVER);
+  }
+
   private ModelChannel followOtherChannel() {
     ModelChannel other = new ModelChannel("other", null);
     world.channels.add(other);
