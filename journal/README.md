@@ -7,7 +7,6 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 ## Plans
 
 - [Attachments: state and next steps](plans/attachments.md)
-- [Plan: two wrong answers of the histories with budgets](plans/budget-seeds.md)
 - [Plan: a phone's budgets](plans/budgets.md)
 - [Plan: CPU time of the data path](plans/data-path-cpu.md)
 - [The cost of the disk and of reads: state and next steps](plans/disk-and-reads.md)
@@ -15,7 +14,6 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [Idle channels: state and next steps](plans/idle-channels.md)
 - [Relays, contacts and overload: state and next steps](plans/relays-and-overload.md)
 - [Plan: CPU time of a return](plans/return-cpu.md)
-- [Plan: apply the fixes of the surviving cursor and the on-demand stall](plans/surviving-cursor.md)
 - [Plan: the run on 1,000 machines](plans/thousand-machines.md)
 - [Plan: the open wrong answers](plans/wrong-answers.md)
 
@@ -324,6 +322,7 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [Behind cut before evidence](bugs/order/behind-cut-before-evidence.md)
 - [Busy author no release](bugs/order/busy-author-no-release.md)
 - [The successor of a damaged draft overtakes a saved post of another channel (open)](bugs/order/damaged-draft-drops-dependency.md)
+- [A damaged feed lowers the bound in a dependency (fixed)](bugs/order/damaged-feed-lowers-bound.md)
 - [Damaged log reports caught up](bugs/order/damaged-log-reports-caught-up.md)
 - [Dependency evidence was lost, and served offsets were not recorded](bugs/order/dependency-evidence-lost.md)
 - [`device_position_after_id_skips`](bugs/order/device-position-after-id-skips.md)
@@ -361,6 +360,7 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [Other channel ignores own evidence](bugs/order/other-channel-ignores-own-evidence.md)
 - [Paused author no release](bugs/order/paused-author-no-release.md)
 - [Paused preview caught up](bugs/order/paused-preview-caught-up.md)
+- [A power loss gives a post a second clock (fixed)](bugs/order/power-loss-changes-clock.md)
 - [A power loss after a start with a truncated segment changed offsets](bugs/order/power-loss-shortens-damaged-log.md)
 - [A slow phone is `caughtUp` after two members' offers have expired](bugs/order/presumed-offer-false-caught-up.md)
 - [A preview repeated a stored post](bugs/order/preview-repeats-post.md)
@@ -576,6 +576,7 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [A new log inherited the holding times of a lost one](bugs/retention/stale-holding-times.md)
 - [A policy from a fast clock beat the end of retention](bugs/retention/stale-policy-loses-to-future.md)
 - [A cursor that survived the loss of the store was not told of a pruned feed](bugs/retention/surviving-cursor.md)
+- [A device that had unfollowed an on-demand channel could not be recruited](bugs/retention/unfollowed-on-demand.md)
 - [An archive with a bad sector was never pruned](bugs/retention/unreadable-archive-never-pruned.md)
 - [One holder's read error brought pruned content back](bugs/retention/unreadable-holder-revives-pruned.md)
 - [untimed_repeat_before_pruning](bugs/retention/untimed-repeat-before-pruning.md)
