@@ -26,6 +26,7 @@ class Attachment:
     put: Event
     saved_time: float = math.inf
     last_saved_time: float = 0
+    holders: list[str] = field(default_factory=list)  # Those of the last `saved` reply.
     holder_disks: dict[str, float] = field(default_factory=dict)  # disk -> the time of the first reply that names it
     deletion_time: float = math.inf  # The start of the author's first request that may have deleted it.
 
@@ -95,12 +96,12 @@ class AttachmentChecks:
                 self._report("attachment_never_saved", event, "is stored")
 
     def _may_be_saved_again(self, attachment: Attachment, event: Event) -> bool:
-        """An author saves its copy again after a revocation, and after the loss of store/state, which has the receipts."""
+        """An author saves its copy again after a holder's revocation, and after the loss of store/state, which has the receipts."""
         is_state_lost = any(
             (fault["disk"], fault["directory"], fault["file"]) == (event["disk"], "store", "state") and attachment.last_saved_time < fault["time"] < event["time"]
             for fault in self._events["file_fault"]
         )
-        return is_state_lost or any(time < event["time"] for time in self._checker.revocation_times.values())
+        return is_state_lost or any(self._checker.revocation_times.get(holder, math.inf) < event["time"] for holder in attachment.holders)
 
     def _add_holders(self, attachment: Attachment, event: Event) -> None:
         checker, put = self._checker, attachment.put
@@ -109,6 +110,7 @@ class AttachmentChecks:
             self._report("attachment_reply", event, f"has the holders {holders}")
             return
         attachment.saved_time, attachment.last_saved_time = min(attachment.saved_time, event["time"]), event["time"]
+        attachment.holders = holders
         for holder in holders:
             if checker.budgets.is_limited(holder, put["channel"], put["start"], event["time"], has_option=True):
                 self._report("limited_holder", event, f"is saved on {holder}")
@@ -159,8 +161,8 @@ class AttachmentChecks:
             copies = {disk: start for disk, start in attachment.holder_disks.items() if self._is_intact(attachment, disk, time)}
             disks = [disk for disk in copies if checker.disks[disk]["time"] < time < checker.disks[disk]["end"]]
             loss_times = {disk: min(fields["end"], self._damage_times[event["size"]].get(disk, math.inf)) for disk, fields in checker.disks.items()}
-            if sum(attachment.put["start"] < loss_time < time for loss_time in loss_times.values()) >= 3:
-                disks = [disk for disk in disks if not self._may_be_handed_over(attachment, disk, time)]
+            # The three members of a handover confirm their copies after the holder's limit, so only their later losses count.
+            disks = [disk for disk in disks if sum(other != disk and loss_time < time and self._may_be_handed_over(attachment, disk, loss_time) for other, loss_time in loss_times.items() if loss_time > attachment.put["start"]) < 3]
             if disks or checker.is_handed_over(copies, time):
                 self._report("attachment_lost", event, f"gets {event['status']} and {event['received_count']} bytes; intact holders: {disks}")
             else:

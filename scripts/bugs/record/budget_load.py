@@ -64,7 +64,7 @@ class BudgetLoad:
             self._run.stop_node(node)
             request.join()
             if node.name in self._run.volumes:
-                self._run.volumes[node.name].cut_power(generator.random() < 0.4)
+                self._run.cut_power(node, generator)
             self._run.start_node(node)
         request.join()
         if feature == "evict":
