@@ -52,14 +52,16 @@ public final class Report {
   private static final ObjectMapper MAPPER = new ObjectMapper();
 
   private final ObjectNode json;
+  private final String returnTable;
 
-  private Report(ObjectNode json) {
+  private Report(ObjectNode json, String returnTable) {
     this.json = json;
+    this.returnTable = returnTable;
   }
 
   /** Creates the report of a run. {@code runner} says whether it was simulated or real. */
   public static Report fromResult(RunResult result, String runner) {
-    return new Report(new ReportJson(result).formatReport(runner));
+    return new Report(new ReportJson(result).formatReport(runner), ReturnTable.formatCsv(result));
   }
 
   /** Returns the content of report.json, to which a runner may add keys of its own. */
@@ -75,13 +77,16 @@ public final class Report {
     return json.path("violations").valueStream().mapToLong(JsonNode::asLong).sum();
   }
 
-  /** Writes report.json and report.html into {@code outputDirectory}, which is created. */
+  /**
+   * Writes report.json, report.html and returns.csv into {@code outputDirectory}, which is created.
+   */
   public void writeFiles(Path outputDirectory) throws IOException {
     Files.createDirectories(outputDirectory);
     Files.writeString(
         outputDirectory.resolve("report.json"),
         MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(json) + "\n");
     ReportPage.writePage(json, outputDirectory.resolve("report.html"));
+    Files.writeString(outputDirectory.resolve("returns.csv"), returnTable);
   }
 
   /** Returns the main figures, and the first example of each kind of violation. */

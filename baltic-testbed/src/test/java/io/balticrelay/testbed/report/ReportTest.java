@@ -11,6 +11,7 @@ import io.balticrelay.testbed.workload.Event;
 import io.balticrelay.testbed.workload.Micros;
 import io.balticrelay.testbed.workload.Workload;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.jsoup.Jsoup;
@@ -68,6 +69,18 @@ class ReportTest {
             "false_caught_up",
             "caught_up_overdue",
             "saving_stalled");
+  }
+
+  @Test
+  void listsEachReturnWithOneFieldForEachColumn() throws IOException {
+    List<String> lines = Files.readAllLines(directory.resolve("returns.csv"));
+
+    assertThat(lines).hasSize(2);
+    assertThat(lines.get(0)).startsWith("device,nat,missing_bytes,t_s,");
+    assertThat(lines.get(1).split(",", -1))
+        .hasSameSizeAs(lines.get(0).split(",", -1))
+        .startsWith("5", "cone", "100010", "1.0")
+        .endsWith("", "1.0", "2.0", "2.0");
   }
 
   @Test
