@@ -166,6 +166,7 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [Security reviews](measurements/security-reviews.md)
 - [Does the simulator agree with real processes?](measurements/simulator-agreement.md)
 - [Failures that are not traced yet](measurements/untraced-failures.md)
+- [Where the time of a return goes](measurements/where-the-time-goes.md)
 - [Workloads of other shapes](measurements/workload-shapes.md)
 
 ## Bugs: clients
