@@ -26,14 +26,4 @@ public record ChannelMembers(
     Map<MemberId, String> names) {
   /** The limit on the members of a private channel. A rotation encrypts the key for each. */
   public static final int MAX_MEMBER_COUNT = ChannelRoster.MAX_MEMBER_COUNT;
-
-  /** Creates a roster without unconfirmed members and names. */
-  public ChannelMembers(
-      MemberId administrator,
-      List<MemberId> members,
-      List<MemberId> formerMembers,
-      long version,
-      int missingKeyCount) {
-    this(administrator, members, formerMembers, version, missingKeyCount, List.of(), Map.of());
-  }
 }

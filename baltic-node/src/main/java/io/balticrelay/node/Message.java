@@ -31,34 +31,7 @@ public record Message(
     boolean isAuthorRevoked,
     @Nullable String authorName,
     boolean isBackfill) {
-  /** Creates a message that is no backfill. */
-  public Message(
-      Cursor cursor,
-      MessageId id,
-      long sequence,
-      ByteBuffer payload,
-      String channel,
-      long offset,
-      @Nullable Long timestampMillis,
-      boolean isAuthorRevoked,
-      @Nullable String authorName) {
-    this(
-        cursor,
-        id,
-        sequence,
-        payload,
-        channel,
-        offset,
-        timestampMillis,
-        isAuthorRevoked,
-        authorName,
-        false);
-  }
-
-  /** The constructor of release 0.1.0. The channel name is empty. */
-  public Message(Cursor cursor, MessageId id, long sequence, ByteBuffer payload) {
-    this(cursor, id, sequence, payload, "", cursor.offset(), null, false, null, false);
-  }
+  
 
   /** Returns whether the message is in no stream yet, because its predecessors have not arrived. */
   public boolean isPreview() {

@@ -61,39 +61,4 @@ public record NodeStatus(
       long receivedBytes, long sentBytes, long meteredReceivedBytes, long meteredSentBytes) {
     public static final Traffic NONE = new Traffic(0, 0, 0, 0);
   }
-
-  /** The constructor of release 0.1.0. */
-  public NodeStatus(
-      MemberId id,
-      DeviceClass deviceClass,
-      Membership.State state,
-      NatType natType,
-      List<InetSocketAddress> addresses,
-      List<InetSocketAddress> contacts,
-      List<Membership.LinkStatus> links,
-      int pendingHandshakeCount,
-      Map<String, ChannelProgress> channels,
-      Map<String, Long> counters) {
-    this(
-        id,
-        deviceClass,
-        state,
-        natType,
-        addresses,
-        contacts,
-        links,
-        pendingHandshakeCount,
-        channels,
-        counters,
-        new StorageStatus(0, 0, 0, 0, null),
-        false,
-        false,
-        null,
-        List.of(),
-        Map.of(),
-        List.of(),
-        false,
-        List.of(),
-        Traffic.NONE);
-  }
 }

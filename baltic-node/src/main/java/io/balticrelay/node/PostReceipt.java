@@ -16,11 +16,6 @@ public final class PostReceipt {
   private final CompletableFuture<List<MemberId>> saved;
 
   public PostReceipt(
-      MessageId id, CompletableFuture<Void> stored, CompletableFuture<List<MemberId>> saved) {
-    this(stored, saved, () -> id);
-  }
-
-  public PostReceipt(
       CompletableFuture<Void> stored,
       CompletableFuture<List<MemberId>> saved,
       Supplier<MessageId> idSupplier) {

@@ -4,7 +4,7 @@ package io.balticrelay.store;
 public final class PrunedOffsetException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
-  private final long floorOffset;
+  
 
   PrunedOffsetException(long offset, long floorOffset) {
     super(
@@ -12,11 +12,6 @@ public final class PrunedOffsetException extends RuntimeException {
             + floorOffset
             + ", so no read can start after offset "
             + offset);
-    this.floorOffset = floorOffset;
-  }
-
-  /** Returns the lowest offset after which a read can start. */
-  public long getFloorOffset() {
-    return floorOffset;
+    
   }
 }

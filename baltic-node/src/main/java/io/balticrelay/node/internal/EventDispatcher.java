@@ -131,7 +131,7 @@ public final class EventDispatcher implements Membership.Listener, Messaging.Lis
   }
 
   @Override
-  public void onFloorAdded(ChannelId channel) {
+  public void onFloorAdded() {
     engine.incompleteChannels.onFloorAdded(followedChannels.getNames().keySet());
   }
 

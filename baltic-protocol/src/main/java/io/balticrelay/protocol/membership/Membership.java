@@ -57,15 +57,9 @@ public interface Membership {
   String acceptInvite(String offerText);
 
   /**
-   * Takes the text of {@link #acceptInvite} and opens the link.
+   * Takes the text of {@link #acceptInvite} and opens the link. {@code onResult} takes null once the link is up, or else the cause.
    *
    * @throws IllegalArgumentException if the text is malformed, expired or already used
-   */
-  void completeInvite(String answerText);
-
-  /**
-   * Like {@link #completeInvite(String)}. {@code onResult} takes null once the link is up, or else
-   * the cause.
    */
   void completeInvite(String answerText, Consumer<@Nullable String> onResult);
 

@@ -235,7 +235,7 @@ public interface Messaging {
     default void onReleased(ChannelId channel, MemberId author) {}
 
     /** Reports that a feed now starts above pruned or excluded messages, before any is appended. */
-    default void onFloorAdded(ChannelId channel) {}
+    default void onFloorAdded() {}
 
     /** Returns whether the application has had a message of {@code channel}, from any store. */
     default boolean wasChannelRead(ChannelId channel) {

@@ -143,11 +143,6 @@ public record PeerDescriptor(
     return hasManyChannels() ? withChannels(List.copyOf(getSharedChannels(receiver))) : this;
   }
 
-  public PeerDescriptor asSymmetric() {
-    return new PeerDescriptor(
-        id, deviceClass, NatType.SYMMETRIC, channels, revocations, uplinkClass);
-  }
-
   public boolean carriesChannel(ChannelId channel) {
     return Collections.binarySearch(channels, channel) >= 0;
   }

@@ -17,19 +17,4 @@ public record PathStatistics(
     int outboundQueueMillis,
     int inboundQueueMillis,
     long bandwidthBytesPerSecond,
-    long pendingBulkBytes) {
-  public PathStatistics(
-      int roundTripMillis,
-      int minRoundTripMillis,
-      int outboundQueueMillis,
-      int inboundQueueMillis,
-      long bandwidthBytesPerSecond) {
-    this(
-        roundTripMillis,
-        minRoundTripMillis,
-        outboundQueueMillis,
-        inboundQueueMillis,
-        bandwidthBytesPerSecond,
-        0);
-  }
-}
+    long pendingBulkBytes) {}

@@ -68,8 +68,8 @@ public final class AntiEntropy implements ListingQueue.Host {
     /** Returns the distinct heads that peers offer and the log lacks, adjacent for each author. */
     List<FeedPosition> getOfferedHeads();
 
-    /** Reports that {@link ChannelPeer#isCompared} has become true. */
-    void onCompared(ChannelPeer peer);
+    /** Reports that {@link ChannelPeer#isCompared} has become true for a peer. */
+    void onCompared();
 
     /**
      * Returns whether messages that {@code peer} has pushed or announced have yet to be appended.
@@ -498,7 +498,7 @@ public final class AntiEntropy implements ListingQueue.Host {
           && state.statementExchange.isCompared
           && !peer.isCompared()) {
         peer.setCompared(true);
-        listener.onCompared(peer);
+        listener.onCompared();
       }
       if (state != null && peer.isOpen()) {
         state.compareStatementsIfAllowed();

@@ -40,10 +40,6 @@ public record RecruitFrame(
     LAST_RESORT
   }
 
-  public RecruitFrame(ChannelId channel, long payloadBytes) {
-    this(channel, payloadBytes, Kind.AVAILABILITY);
-  }
-
   public RecruitFrame(ChannelId channel, long payloadBytes, Kind kind) {
     this(channel, payloadBytes, kind, ArchiveVersion.UNKNOWN_HASH, 0);
   }

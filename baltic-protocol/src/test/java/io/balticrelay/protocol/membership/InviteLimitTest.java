@@ -24,7 +24,7 @@ class InviteLimitTest {
         .hasMessageContaining("64 open offers")
         .hasMessageContaining("retry in 501 s");
 
-    offerer.membership.completeInvite(answer);
+    offerer.membership.completeInvite(answer, failure -> {});
     network.runFor(1000);
 
     assertThat(offerer.getPeers()).containsExactly(answerer.id);
@@ -42,9 +42,9 @@ class InviteLimitTest {
     assertThatThrownBy(() -> answerer.membership.acceptInvite(offer))
         .hasMessageContaining("8 accepted offers");
 
-    offerer.membership.completeInvite(answer);
+    offerer.membership.completeInvite(answer, failure -> {});
     network.runFor(1000);
-    last.membership.completeInvite(answerer.membership.acceptInvite(offer));
+    last.membership.completeInvite(answerer.membership.acceptInvite(offer), failure -> {});
     network.runFor(1000);
 
     assertThat(answerer.getPeers()).containsExactlyInAnyOrder(offerer.id, last.id);

@@ -376,7 +376,7 @@ final class TestTransport implements StubTransport {
 
     @Override
     public PathStatistics getPathStatistics() {
-      return new PathStatistics(getRoundTripMillis(), 2 * TestNetwork.DELAY_MILLIS, 0, 0, 0);
+      return new PathStatistics(getRoundTripMillis(), 2 * TestNetwork.DELAY_MILLIS, 0, 0, 0, 0);
     }
 
     @Override

@@ -208,13 +208,13 @@ class TicketTest {
     String offer = inviter.createInvite();
     String answer = invitee.acceptInvite("\uFEFF" + offer + "\r\n");
     network.runFor(60_000);
-    inviter.completeInvite(answer);
+    inviter.completeInvite(answer, failure -> {});
     network.runFor(1000);
     assertThat(invitee.getLinks())
         .extracting(Membership.LinkStatus::broker)
         .containsExactly("invite");
     assertThatThrownBy(() -> invitee.acceptInvite(offer)).hasMessageContaining("used already");
-    assertThatThrownBy(() -> inviter.completeInvite(answer)).hasMessageContaining("no open offer");
+    assertThatThrownBy(() -> inviter.completeInvite(answer, failure -> {})).hasMessageContaining("no open offer");
     assertThatThrownBy(() -> invitee.acceptInvite(offer.substring(0, 30)))
         .hasMessageContaining("malformed");
   }

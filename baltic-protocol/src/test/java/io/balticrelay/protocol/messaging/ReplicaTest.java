@@ -205,7 +205,7 @@ class ReplicaTest {
     FakeDevice replica = fleet.addDevice(DeviceClass.LAPTOP);
     fleet.linkDevices(author, replica);
     fleet.advanceTime(2_000);
-    author.findLink(replica).sendFrame(new RecruitFrame(CHANNEL, 2_000));
+    author.findLink(replica).sendFrame(new RecruitFrame(CHANNEL, 2_000, RecruitFrame.Kind.AVAILABILITY));
     fleet.advanceTime(powerLossMillis);
     author.disconnect();
 
@@ -223,7 +223,7 @@ class ReplicaTest {
     FakeDevice bystander = fleet.addDevice(DeviceClass.PHONE);
     fleet.linkDevices(author, bystander);
 
-    author.links.get(0).sendFrame(new RecruitFrame(CHANNEL, 1L << 30));
+    author.links.get(0).sendFrame(new RecruitFrame(CHANNEL, 1L << 30, RecruitFrame.Kind.AVAILABILITY));
     fleet.advanceTime(100);
 
     assertThat(bystander.getDescriptor().channels()).isEmpty();
@@ -246,7 +246,7 @@ class ReplicaTest {
     bystander.restartProcess();
     fleet.linkDevices(author, bystander);
 
-    author.links.get(0).sendFrame(new RecruitFrame(CHANNEL, 1_000));
+    author.links.get(0).sendFrame(new RecruitFrame(CHANNEL, 1_000, RecruitFrame.Kind.AVAILABILITY));
     fleet.advanceTime(100);
 
     assertThat(bystander.getDescriptor().channels()).isEmpty();
@@ -260,12 +260,12 @@ class ReplicaTest {
     FakeFleet.storeRanges(List.of(author), fleet.createFeed(1, 10));
     fleet.linkToAll(bystander, List.of(faulty, author));
     for (int index = 0; index < 2_000; index++) {
-      faulty.links.get(0).sendFrame(new RecruitFrame(new ChannelId(index), 0));
+      faulty.links.get(0).sendFrame(new RecruitFrame(new ChannelId(index), 0, RecruitFrame.Kind.AVAILABILITY));
     }
     fleet.advanceTime(2_000);
     assertThat(bystander.getDescriptor().channels()).hasSize(16);
 
-    author.links.get(0).sendFrame(new RecruitFrame(CHANNEL, 10));
+    author.links.get(0).sendFrame(new RecruitFrame(CHANNEL, 10, RecruitFrame.Kind.AVAILABILITY));
     fleet.advanceTime(2_000);
     assertThat(bystander.getDescriptor().channels()).hasSize(16).contains(CHANNEL);
 

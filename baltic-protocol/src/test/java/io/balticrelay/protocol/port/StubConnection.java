@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 public interface StubConnection extends Connection {
   @Override
   default PathStatistics getPathStatistics() {
-    return new PathStatistics(getRoundTripMillis(), getRoundTripMillis(), 0, 0, 0);
+    return new PathStatistics(getRoundTripMillis(), getRoundTripMillis(), 0, 0, 0, 0);
   }
 
   @Override

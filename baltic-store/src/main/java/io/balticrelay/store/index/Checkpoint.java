@@ -28,8 +28,6 @@ public record Checkpoint(
     RunList feedRuns,
     RunList messageRuns,
     List<LogPrefix> runEnds) {
-  static final Checkpoint EMPTY =
-      new Checkpoint(LogPrefix.EMPTY, LogPrefix.EMPTY, RunList.EMPTY, RunList.EMPTY, List.of());
 
   /** The newest checkpoint, from which a start replays. */
   public static final String FILE_NAME = "checkpoint";

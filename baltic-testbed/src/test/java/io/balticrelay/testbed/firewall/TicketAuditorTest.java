@@ -375,7 +375,7 @@ class TicketAuditorTest {
 
     @Override
     public PathStatistics getPathStatistics() {
-      return new PathStatistics(getRoundTripMillis(), getRoundTripMillis(), 0, 0, 0);
+      return new PathStatistics(getRoundTripMillis(), getRoundTripMillis(), 0, 0, 0, 0);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.balticrelay.node.internal.privacy;
 
+import java.util.Map;
 import static io.balticrelay.node.TestDeployment.CHANNEL;
 import static io.balticrelay.node.TestDeployment.assertRefused;
 import static io.balticrelay.node.TestDeployment.awaitResult;
@@ -233,7 +234,7 @@ final class PrivateChannelTest {
         DeviceIdentity.loadIdentity(deployment.getDataDirectory("member")).getMemberId();
     // An appointment lists the member without its credential, so it has no grant.
     ChannelMembers roster =
-        new ChannelMembers(creator.getId(), List.of(creator.getId(), memberId), List.of(), 1, 0);
+        new ChannelMembers(creator.getId(), List.of(creator.getId(), memberId), List.of(), 1, 0, List.of(), Map.of());
     awaitResult(
         creator.applyAppointment(
             channel,

@@ -1,5 +1,6 @@
 package io.balticrelay.node.internal.privacy;
 
+import java.util.Map;
 import static io.balticrelay.node.TestDeployment.awaitResult;
 import static io.balticrelay.node.TestDeployment.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -111,7 +112,7 @@ final class RosterChangeTest extends OfflineChannelFixture {
             completeRoster.members(),
             List.of(),
             getMembers(successor).version(),
-            0));
+            0, List.of(), Map.of()));
 
     waitUntilReadable(successor, member, successor, post);
   }
@@ -136,7 +137,7 @@ final class RosterChangeTest extends OfflineChannelFixture {
         third,
         third,
         new ChannelMembers(
-            getId(creator), staleRoster.members(), List.of(), getMembers(successor).version(), 0));
+            getId(creator), staleRoster.members(), List.of(), getMembers(successor).version(), 0, List.of(), Map.of()));
     copyAllStatements(successor, third);
 
     assertThat(getMembers(third).members())
@@ -648,7 +649,7 @@ final class RosterChangeTest extends OfflineChannelFixture {
         successor,
         creator,
         new ChannelMembers(
-            getId(creator), staleRoster.members(), List.of(), getMembers(successor).version(), 0));
+            getId(creator), staleRoster.members(), List.of(), getMembers(successor).version(), 0, List.of(), Map.of()));
     creator.stopNode(false);
     creator = startEngine("creator");
 

@@ -110,7 +110,6 @@ class DefaultSubscriptionTest {
     return new Message(
         new Cursor(offset, 1),
         new MessageId(new MemberId(1), offset),
-        offset,
-        ByteBuffer.allocate(0));
+        offset, ByteBuffer.allocate(0), "", offset, null, false, null, false);
   }
 }
