@@ -141,12 +141,7 @@ public final class EventDispatcher implements Membership.Listener, Messaging.Lis
   }
 
   @Override
-  public boolean isChannelLimited(ChannelId channel) {
-    String name = followedChannels.findName(channel);
-    return name != null
-        && (followedChannels.getMaxBytes(name) > 0
-            || followedChannels.getConfiguredPriority(name) == FetchPriority.ON_DEMAND);
-  }
+  public boolean isChannelLimited(ChannelId channel) { return followedChannels.isLimited(channel); }
 
   @Override
   public void onDigestFailed(ChannelId channel, RuntimeException failure) {

@@ -89,7 +89,7 @@ public final class DependencyCipher {
     }
     Map<Dependency, Dependency> replacements = new HashMap<>();
     Map<ChannelId, Integer> counts = new HashMap<>();
-    for (Dependency dependency : listDependencies(header)) {
+    for (Dependency dependency : HeaderExtension.getAllDependencies(header)) {
       ChannelId channel = policy.resolveAlias(author, dependency.channel());
       if (!channel.equals(dependency.channel()) && !replacements.containsKey(dependency)) {
         Keystream keystream = computeKeystream(channel, counts.merge(channel, 1, Integer::sum) - 1);
@@ -132,7 +132,7 @@ public final class DependencyCipher {
 
   private MessageHeader decryptEntries(MessageHeader header) {
     Map<ChannelId, Dependency> entriesByToken = new HashMap<>();
-    listDependencies(header).forEach(named -> entriesByToken.put(named.channel(), named));
+    HeaderExtension.getAllDependencies(header).forEach(named -> entriesByToken.put(named.channel(), named));
     Map<Dependency, Dependency> replacements = new HashMap<>();
     for (ChannelId channel : policy.getPrivateChannels()) {
       for (int index = 0; ; index++) {
@@ -174,12 +174,6 @@ public final class DependencyCipher {
     ByteBuffer bytes = ByteBuffer.wrap(policy.computeKeystream(channel, input));
     return new Keystream(
         new ChannelId(bytes.getLong()), bytes.getLong(), bytes.getInt(), bytes.getLong());
-  }
-
-  private static List<Dependency> listDependencies(MessageHeader header) {
-    List<Dependency> dependencies = new ArrayList<>(HeaderExtension.getDependencies(header));
-    dependencies.addAll(HeaderExtension.getInheritedDependencies(header));
-    return dependencies;
   }
 
   /** Omits the dependencies for which {@code mapper} returns null. */

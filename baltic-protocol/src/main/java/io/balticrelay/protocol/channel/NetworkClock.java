@@ -1,5 +1,6 @@
 package io.balticrelay.protocol.channel;
 
+import io.balticrelay.protocol.collection.BoundedCollections;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.protocol.port.Scheduler;
@@ -57,9 +58,7 @@ public final class NetworkClock {
 
     offsetsMillis.remove(neighbor);
     offsetsMillis.put(neighbor, offsetMillis);
-    while (offsetsMillis.size() > MAX_SAMPLE_COUNT) {
-      offsetsMillis.remove(offsetsMillis.keySet().iterator().next());
-    }
+    BoundedCollections.evictEldest(offsetsMillis, MAX_SAMPLE_COUNT);
   }
 
   /** Sets the receiver of steps of the own clock, which outdate the samples on both sides. */

@@ -1,5 +1,6 @@
 package io.balticrelay.protocol.delivery;
 
+import io.balticrelay.protocol.collection.BoundedCollections;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.Identifiers;
 import io.balticrelay.protocol.identity.MemberId;
@@ -407,9 +408,7 @@ public final class StreamMerger {
     lastDelivered.put(
         new Feed(entry.channel(), entry.author()),
         new Dependency(entry.channel(), entry.sequence(), entry.tag()));
-    if (lastDelivered.size() > MAX_CACHED_FEED_COUNT) {
-      lastDelivered.remove(lastDelivered.keySet().iterator().next());
-    }
+    BoundedCollections.evictEldest(lastDelivered, MAX_CACHED_FEED_COUNT);
   }
 
   /** Starts a run at each change of branch: in one queue, two forked feeds could deadlock. */

@@ -1,5 +1,6 @@
 package io.balticrelay.protocol.membership;
 
+import io.balticrelay.protocol.collection.BoundedCollections;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.link.Hello;
 import io.balticrelay.protocol.link.LocalMember;
@@ -57,9 +58,7 @@ final class DuplicateIdentityDetector {
     incarnationsByMember.put(
         session.getPeer(),
         new Incarnations(known == null ? incarnation : known.latest(), incarnation, nowMillis));
-    if (incarnationsByMember.size() > MAX_MEMBER_COUNT) {
-      incarnationsByMember.remove(incarnationsByMember.keySet().iterator().next());
-    }
+    BoundedCollections.evictEldest(incarnationsByMember, MAX_MEMBER_COUNT);
   }
 
   void onNotice(Session session) {

@@ -1,5 +1,6 @@
 package io.balticrelay.protocol.membership;
 
+import io.balticrelay.protocol.collection.BoundedCollections;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.signaling.Route;
@@ -29,9 +30,7 @@ final class HolderVisits {
   /** Precedes each search of {@code scope}. Returns the number of unanswered ones before it. */
   int countAttempt(ChannelId scope) {
     Visits visits = visitsByScope.computeIfAbsent(scope, unused -> new Visits());
-    if (visitsByScope.size() > MAX_SCOPE_COUNT) {
-      visitsByScope.remove(visitsByScope.keySet().iterator().next());
-    }
+    BoundedCollections.evictEldest(visitsByScope, MAX_SCOPE_COUNT);
     return visits.unansweredCount++;
   }
 

@@ -1,5 +1,6 @@
 package io.balticrelay.protocol.membership;
 
+import io.balticrelay.protocol.collection.BoundedCollections;
 import io.balticrelay.protocol.discovery.Connectivity;
 import io.balticrelay.protocol.discovery.ContactClient;
 import io.balticrelay.protocol.discovery.ContactSearch;
@@ -898,9 +899,7 @@ final class PartitionRepair {
       if (!entry.isArchive() || discovery.visitedArchives.put(entry.archiveId(), member) != null) {
         return Outcome.LINKED;
       }
-      if (discovery.visitedArchives.size() > Search.Query.MAX_VISITED_COUNT) {
-        discovery.visitedArchives.remove(discovery.visitedArchives.keySet().iterator().next());
-      }
+      BoundedCollections.evictEldest(discovery.visitedArchives, Search.Query.MAX_VISITED_COUNT);
       return Outcome.VISITED;
     }
     if (!dialer.isLinking(member) && !isSpare) {

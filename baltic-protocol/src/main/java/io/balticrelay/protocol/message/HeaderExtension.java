@@ -234,6 +234,13 @@ public final class HeaderExtension {
     return timed;
   }
 
+  /** Returns a new list of the direct and then the inherited dependencies of {@code header}. */
+  public static List<Dependency> getAllDependencies(MessageHeader header) {
+    List<Dependency> dependencies = new ArrayList<>(getDependencies(header));
+    dependencies.addAll(getInheritedDependencies(header));
+    return dependencies;
+  }
+
   /** Returns the dependencies that {@code header} repeats from the earlier messages of its feed. */
   public static List<Dependency> getInheritedDependencies(@Nullable MessageHeader header) {
     if (header == null || getFields(header).getInheritedChannelsCount() == 0) {

@@ -1,5 +1,6 @@
 package io.balticrelay.protocol.reconciliation;
 
+import io.balticrelay.protocol.collection.BoundedCollections;
 import io.balticrelay.protocol.channel.Channel;
 import io.balticrelay.protocol.channel.ChannelPeer;
 import io.balticrelay.protocol.channel.SyncState;
@@ -58,9 +59,7 @@ final class CachedHeads {
 
     private void putRanges(ChannelId channel, List<MessageRange> ranges) {
       rangesByChannel.put(channel, ranges);
-      if (rangesByChannel.size() > MAX_CHANNEL_COUNT) {
-        rangesByChannel.remove(rangesByChannel.keySet().iterator().next());
-      }
+      BoundedCollections.evictEldest(rangesByChannel, MAX_CHANNEL_COUNT);
     }
   }
 

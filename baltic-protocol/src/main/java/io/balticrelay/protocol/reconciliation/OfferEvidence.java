@@ -1,5 +1,6 @@
 package io.balticrelay.protocol.reconciliation;
 
+import io.balticrelay.protocol.collection.BoundedCollections;
 import io.balticrelay.protocol.channel.Channel;
 import io.balticrelay.protocol.channel.ChannelPeer;
 import io.balticrelay.protocol.channel.FetchPriority;
@@ -125,9 +126,7 @@ final class OfferEvidence {
     List<FeedPosition> retained =
         List.copyOf(heads.subList(0, Math.min(heads.size(), MAX_SOURCE_HEAD_COUNT)));
     isDirty |= !retained.equals(retainedHeadsBySource.put(source, retained));
-    if (retainedHeadsBySource.size() > MAX_SOURCE_COUNT) {
-      retainedHeadsBySource.remove(retainedHeadsBySource.keySet().iterator().next());
-    }
+    BoundedCollections.evictEldest(retainedHeadsBySource, MAX_SOURCE_COUNT);
     remainingTickCount = EXPIRY_TICK_COUNT;
   }
 

@@ -1,5 +1,6 @@
 package io.balticrelay.protocol.reconciliation;
 
+import io.balticrelay.protocol.collection.BoundedCollections;
 import io.balticrelay.protocol.channel.ChannelPeer;
 import io.balticrelay.protocol.message.FeedPosition;
 import io.balticrelay.protocol.message.MessageRange;
@@ -28,9 +29,7 @@ final class UnsyncedHeads {
     sendersByHead.remove(
         new FeedPosition(range.author(), range.firstSequence() - 1, range.previousHash()));
     sendersByHead.put(incoming.verified().getEnd(), incoming.sender());
-    if (sendersByHead.size() > MAX_HEAD_COUNT) {
-      sendersByHead.remove(sendersByHead.keySet().iterator().next());
-    }
+    BoundedCollections.evictEldest(sendersByHead, MAX_HEAD_COUNT);
   }
 
   /** Takes the heads that the log has lost as evidence. Returns whether there are any. */

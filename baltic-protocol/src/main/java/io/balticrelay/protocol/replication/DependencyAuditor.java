@@ -1,5 +1,6 @@
 package io.balticrelay.protocol.replication;
 
+import io.balticrelay.protocol.collection.BoundedCollections;
 import io.balticrelay.protocol.channel.Channel;
 import io.balticrelay.protocol.channel.NodeContext;
 import io.balticrelay.protocol.context.StoredValue;
@@ -271,9 +272,7 @@ final class DependencyAuditor {
    */
   void recordReplacedDraft(Post draft, long sequence) {
     replacingSequences.put(draft.getTag(), sequence);
-    if (replacingSequences.size() > MAX_UNRESOLVED_COUNT) {
-      replacingSequences.remove(replacingSequences.keySet().iterator().next());
-    }
+    BoundedCollections.evictEldest(replacingSequences, MAX_UNRESOLVED_COUNT);
   }
 
   /** Lets readers take the replacing messages for the drafts that own messages have named. */

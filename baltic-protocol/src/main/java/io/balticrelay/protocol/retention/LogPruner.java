@@ -232,8 +232,7 @@ public final class LogPruner {
   }
 
   private long getPeriodMillis(ChannelId channel) {
-    RetentionPolicy policy = RetentionPolicy.findPolicy(new StatementSet(channel, context));
-    return policy == null ? 0 : policy.getPeriodMillis();
+    return RetentionPolicy.findPeriodMillis(new StatementSet(channel, context));
   }
 
   private void pruneOpenLog(ChannelId channel) {

@@ -38,7 +38,13 @@ public record RetentionPolicy(long version, int dayCount) {
     return statement == null ? null : fromStatement(statement);
   }
 
-  /** Returns the statement of that policy, or null. */
+  /** Returns the period of the policy in {@code statements}, or 0 without a policy. */
+  public static long findPeriodMillis(StatementSet statements) {
+    RetentionPolicy policy = findPolicy(statements);
+    return policy == null ? 0 : policy.getPeriodMillis();
+  }
+
+  /** Returns the statement of the policy in {@code statements}, or null. */
   public static @Nullable Statement findStatement(StatementSet statements) {
     return statements.getStatements(KIND).stream()
         .filter(statement -> fromStatement(statement) != null)

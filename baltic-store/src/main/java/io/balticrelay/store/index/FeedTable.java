@@ -1,5 +1,6 @@
 package io.balticrelay.store.index;
 
+import io.balticrelay.protocol.collection.BoundedCollections;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.store.row.RowCursor;
 import java.io.IOException;
@@ -41,9 +42,7 @@ final class FeedTable {
     if (row != null) {
       feed = Feed.fromRow(row);
       cachedFeeds.put(author, feed);
-      if (cachedFeeds.size() > MAX_CACHED_COUNT) {
-        cachedFeeds.remove(cachedFeeds.keySet().iterator().next());
-      }
+      BoundedCollections.evictEldest(cachedFeeds, MAX_CACHED_COUNT);
     }
     return feed;
   }

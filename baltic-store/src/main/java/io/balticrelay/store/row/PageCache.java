@@ -1,5 +1,6 @@
 package io.balticrelay.store.row;
 
+import io.balticrelay.protocol.collection.BoundedCollections;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -29,8 +30,6 @@ public final class PageCache {
     boolean isLeaf = page.height() == 0;
     Map<Long, RunPage> pages = isLeaf ? leaves : innerPages;
     pages.put(address, page);
-    if (pages.size() > (isLeaf ? MAX_LEAF_COUNT : MAX_INNER_COUNT)) {
-      pages.remove(pages.keySet().iterator().next());
-    }
+    BoundedCollections.evictEldest(pages, isLeaf ? MAX_LEAF_COUNT : MAX_INNER_COUNT);
   }
 }

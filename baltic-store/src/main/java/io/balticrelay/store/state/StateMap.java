@@ -22,7 +22,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Small values by key, held in memory and logged to one file. */
-public final class StateMap implements StateStore, CompactingLog.State, Closeable {
+public final class StateMap extends LoggedValues implements CompactingLog.State, Closeable {
   public static final String FILE_NAME = "state";
 
   private static final int MIN_OBSOLETE_CHANNEL_BYTES = 64 * 1024;
@@ -30,8 +30,6 @@ public final class StateMap implements StateStore, CompactingLog.State, Closeabl
   /** The size of a removed value. No block can hold a value of that size. */
   private static final int REMOVED = Blocks.MAX_CONTENT_BYTES;
 
-  private final NavigableMap<String, byte[]> values = new TreeMap<>();
-  private long liveBytes;
   private final CompactingLog log;
 
   private StateMap(
@@ -77,33 +75,6 @@ public final class StateMap implements StateStore, CompactingLog.State, Closeabl
   }
 
   @Override
-  public byte @Nullable [] readValue(String key) {
-    byte[] value = values.get(key);
-    return value == null ? null : value.clone();
-  }
-
-  @Override
-  public void writeValue(String key, byte[] value) {
-    if (!Arrays.equals(values.get(key), value)) {
-      log.appendUpdate(encodeUpdate(key, value));
-      applyUpdate(key, value.clone());
-    }
-  }
-
-  @Override
-  public void removeValue(String key) {
-    if (values.containsKey(key)) {
-      log.appendUpdate(encodeUpdate(key, null));
-      applyUpdate(key, null);
-    }
-  }
-
-  @Override
-  public List<String> listKeys(String prefix) {
-    return new ArrayList<>(values.subMap(prefix, prefix + Character.MAX_VALUE).keySet());
-  }
-
-  @Override
   public CompactingLog.Update readUpdate(WireReader reader) {
     String key =
         new String(
@@ -115,20 +86,8 @@ public final class StateMap implements StateStore, CompactingLog.State, Closeabl
   }
 
   @Override
-  public void emitSnapshot(CompactingLog.UpdateSink sink) {
-    for (Map.Entry<String, byte[]> entry : values.entrySet()) {
-      sink.addUpdate(encodeUpdate(entry.getKey(), entry.getValue()));
-    }
-  }
-
-  @Override
   public boolean mayUseReserve() {
     return true;
-  }
-
-  @Override
-  public long getLiveBytes() {
-    return liveBytes;
   }
 
   @Override
@@ -136,16 +95,11 @@ public final class StateMap implements StateStore, CompactingLog.State, Closeabl
     log.close();
   }
 
-  private void applyUpdate(String key, byte @Nullable [] value) {
-    byte[] previous = value == null ? values.remove(key) : values.put(key, value);
-    liveBytes += countBytes(key, value) - countBytes(key, previous);
-  }
+  @Override
+  void logUpdate(Consumer<WireWriter> encoder) { log.appendUpdate(encoder); }
 
-  private static long countBytes(String key, byte @Nullable [] value) {
-    return value == null ? 0 : 2L * Blocks.FRAME_BYTES + key.length() + value.length;
-  }
-
-  private static Consumer<WireWriter> encodeUpdate(String key, byte @Nullable [] value) {
+  @Override
+  Consumer<WireWriter> encodeUpdate(String key, byte @Nullable [] value) {
     return writer -> {
       writer.writeBuffer(ByteBuffer.wrap(key.getBytes(StandardCharsets.UTF_8)));
       if (value == null) {

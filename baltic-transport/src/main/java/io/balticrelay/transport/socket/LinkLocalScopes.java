@@ -1,5 +1,6 @@
 package io.balticrelay.transport.socket;
 
+import io.balticrelay.protocol.collection.BoundedCollections;
 import java.net.Inet6Address;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -30,9 +31,7 @@ final class LinkLocalScopes {
   void recordSource(InetAddress host) {
     if (isOnLink(host) && hasValidScope(host)) {
       scopeIdsByHost.put(host, ((Inet6Address) host).getScopeId());
-      if (scopeIdsByHost.size() > MAX_HOST_COUNT) {
-        scopeIdsByHost.remove(scopeIdsByHost.keySet().iterator().next());
-      }
+      BoundedCollections.evictEldest(scopeIdsByHost, MAX_HOST_COUNT);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.balticrelay.transport.socket;
 
+import io.balticrelay.protocol.collection.BoundedCollections;
 import io.balticrelay.transport.Sockets;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelDuplexHandler;
@@ -146,9 +147,7 @@ final class SourceAddressRouter extends ChannelDuplexHandler {
       socketsByPeer.put(
           ((DatagramPacket) message).sender(),
           new Arrival(context.channel(), nanoClock.getAsLong()));
-      if (socketsByPeer.size() > MAX_PEER_COUNT) {
-        socketsByPeer.remove(socketsByPeer.keySet().iterator().next());
-      }
+      BoundedCollections.evictEldest(socketsByPeer, MAX_PEER_COUNT);
       wildcard.fireChannelRead(message);
     }
 

@@ -71,7 +71,7 @@ public final class AttachmentHost {
               services.getProtocol().getTransferServices(),
               store,
               quota,
-              this::isLimited,
+              services.followedChannels()::isLimited,
               this::onSaved);
     } catch (StoreException e) {
       startFailure = e;
@@ -127,14 +127,6 @@ public final class AttachmentHost {
             promise.setResult(List.copyOf(holders));
           }
         });
-  }
-
-  private boolean isLimited(ChannelId channel) {
-    FollowedChannels channels = services.followedChannels();
-    String name = channels.findName(channel);
-    return name != null
-        && (channels.getMaxBytes(name) > 0
-            || channels.getConfiguredPriority(name) == FetchPriority.ON_DEMAND);
   }
 
   private void onSaved(AttachmentId id, List<MemberId> holders) {

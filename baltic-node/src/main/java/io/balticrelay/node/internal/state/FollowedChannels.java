@@ -202,4 +202,10 @@ public final class FollowedChannels {
               + channelCount);
     }
   }
+
+  /** Returns whether {@code channel} is followed with {@code max_bytes} or on demand. */
+  public boolean isLimited(ChannelId channel) {
+    String name = findName(channel);
+    return name != null && (getMaxBytes(name) > 0 || getConfiguredPriority(name) == FetchPriority.ON_DEMAND);
+  }
 }

@@ -280,9 +280,7 @@ public final class StoreStreams implements ChannelStreams {
   /** Returns the direct and the inherited dependencies of the header {@code encrypted}. */
   List<Dependency> getFrontier(MemberId author, MessageHeader encrypted) {
     MessageHeader header = Objects.requireNonNull(decryptHeader(author, encrypted));
-    List<Dependency> dependencies = new ArrayList<>(HeaderExtension.getDependencies(header));
-    dependencies.addAll(HeaderExtension.getInheritedDependencies(header));
-    return privateChannels.resolveAliases(author, dependencies);
+    return privateChannels.resolveAliases(author, HeaderExtension.getAllDependencies(header));
   }
 
   @Override
