@@ -39,8 +39,7 @@ import org.jspecify.annotations.Nullable;
  * simultaneous joins form them.
  *
  * <ul>
- *   <li><b>The membership.</b> Its roots and some of their neighbors probe contacts, and all
- *       members {@link ContactSearch dial the silent ones}. Every member that has dialed a contact
+ *   <li><b>The membership.</b> {@link ContactProber} dials contacts. Every member that has dialed a contact
  *       compares roots with it. Different roots lead to a link.
  *   <li><b>A channel.</b> Each component is registered at both {@link ChannelDirectory directories}
  *       by its root and by a backup root, which link to the other components and once to each
@@ -51,13 +50,8 @@ import org.jspecify.annotations.Nullable;
  * reached, or a neighbor in the channel says that its own is.
  */
 final class PartitionRepair {
-  /** A younger root may be about to learn of a better one. A neighbor of all learns that sooner. */
-  private static final int STABLE_ROOT_MILLIS = 1000;
 
-  /** Two members whose roots are both this old and differ are in different components. */
-  private static final int COMPARABLE_ROOT_MILLIS = 2500;
 
-  private static final int BACKUP_DELAY_MILLIS = 8000;
 
   /**
    * A faulty root or directory may delay discovery, but a complete member must say so within 30 s.
@@ -76,16 +70,9 @@ final class PartitionRepair {
   /** Later attempts of a search start with random hops. */
   private static final int DIRECT_ATTEMPT_COUNT = 2;
 
-  private static final int PROBE_INTERVAL_MILLIS = 2000;
 
-  /**
-   * After this silence most contacts are gone, and the component has 30 s to find one that is not.
-   */
-  private static final int CONTACT_SILENCE_MILLIS = 6000;
 
   private static final int MAX_MERGE_LINK_COUNT = 2;
-  private static final int SILENT_PROBE_COUNT = 6;
-  private static final int BACKUP_PROBE_COUNT = 2;
 
   /** Bounds the time for which a stale route at a directory can keep two components apart. */
   private static final int REFRESH_MILLIS = 11_000;
@@ -163,8 +150,8 @@ final class PartitionRepair {
   private final PassiveView passiveView;
   private final RootElection election;
   private final RouteDialer dialer;
-  private final ContactClient contacts;
-  private final ContactSearch contactSearch;
+  private final RootRoles roots;
+  private final ContactProber prober;
   private final Consumer<ChannelId> completionListener;
   private final List<Directory> directories = new ArrayList<>();
   private final Map<ChannelId, Discovery> discoveries = new LinkedHashMap<>();
@@ -173,8 +160,6 @@ final class PartitionRepair {
   private List<ChannelId> holderScopes = List.of();
   private Search.Archive archive = Search.Archive.NONE;
   private final Set<ChannelId> scarceArchives = new LinkedHashSet<>();
-  private long nextProbeMillis;
-  private long nextBackupProbeMillis;
 
   /**
    * Creates a repair that passes each channel whose discovery completes to {@code
@@ -192,8 +177,8 @@ final class PartitionRepair {
     this.passiveView = passiveView;
     this.election = election;
     this.dialer = connectivity.getDialer();
-    this.contacts = connectivity.getContacts();
-    this.contactSearch = connectivity.getContactSearch();
+    roots = new RootRoles(self, activeView, passiveView, election);
+ prober = new ContactProber(self, activeView, passiveView, election, roots, connectivity.getContacts(), connectivity.getContactSearch());
     this.completionListener = completionListener;
     Scopes.DIRECTORIES.forEach(scope -> directories.add(new Directory(scope)));
   }
@@ -323,81 +308,15 @@ final class PartitionRepair {
   void onTick() {
     directories.forEach(Directory::onTick);
     if (activeView.hasAliveLink(Scopes.MEMBERSHIP)) {
-      probeContacts();
-      searchSilentContacts();
+      prober.onTick(discoveries.keySet());
     }
-  }
-
-  private void searchSilentContacts() {
-    // A new root has not probed yet, and its failures may be old.
-    boolean isReporter =
-        Scopes.DIRECTORIES.stream()
-            .anyMatch(
-                scope ->
-                    election.isRoot(scope) && election.isStable(scope, COMPARABLE_ROOT_MILLIS));
-    election.setSilentContacts(isReporter ? contactSearch.listSilentAddresses() : List.of());
-    Set<InetSocketAddress> reportedAddresses = new HashSet<>();
-    Scopes.DIRECTORIES.forEach(
-        scope -> reportedAddresses.addAll(election.getSilentContacts(scope)));
-    contactSearch.dialSilentContacts(reportedAddresses);
-  }
-
-  private void probeContacts() {
-    boolean isMembershipRoot = Scopes.DIRECTORIES.stream().anyMatch(this::isStableRoot);
-    if (isMembershipRoot && contacts.getSilenceMillis() > CONTACT_SILENCE_MILLIS) {
-      contacts.probeContacts(SILENT_PROBE_COUNT);
-    }
-    if (self.getTimeMillis() < nextProbeMillis) {
-      return;
-    }
-    nextProbeMillis = self.getTimeMillis() + PROBE_INTERVAL_MILLIS;
-    if (isMembershipRoot) {
-      contacts.probeContacts(1);
-    } else if (self.getTimeMillis() >= nextBackupProbeMillis
-        && Scopes.DIRECTORIES.stream().anyMatch(this::isBackupProber)) {
-      nextBackupProbeMillis = self.getTimeMillis() + BACKUP_DELAY_MILLIS;
-      contacts.probeContacts(BACKUP_PROBE_COUNT);
-    }
-    // After a partition, a contact in the channel is nearer than a walk through a directory.
-    List<ChannelId> channels = new ArrayList<>(discoveries.keySet());
-    channels.removeIf(
-        channel ->
-            !election.isRoot(channel) || !election.isStable(channel, COMPARABLE_ROOT_MILLIS));
-    if (!channels.isEmpty()) {
-      contacts.probeCarriers(1, channels);
-    }
-  }
-
-  /**
-   * A root may be faulty, or cut off from the contacts by a partial partition. Of its neighbors
-   * that have no link to a public member, its backup therefore probes too, and all do if the root
-   * has none either.
-   */
-  private boolean isBackupProber(ChannelId scope) {
-    ActiveLink root = activeView.findLink(election.getRoot(scope));
-    return root != null
-        && election.isStable(scope, COMPARABLE_ROOT_MILLIS)
-        && activeView.getLinks().stream()
-            .noneMatch(link -> !link.isSuspected() && link.getDescriptor().isPublic())
-        && (isBackupRoot(scope)
-            || passiveView.getNeighborView(root.session).stream()
-                .noneMatch(PeerDescriptor::isPublic));
-  }
-
-  private boolean isStableRoot(ChannelId scope) {
-    return election.isRoot(scope) && isElectionFinished(scope);
-  }
-
-  private boolean isElectionFinished(ChannelId scope) {
-    return election.isStable(scope, STABLE_ROOT_MILLIS)
-        || (election.isStable(scope, STABLE_ROOT_MILLIS / 5) && passiveView.isEmpty());
   }
 
   /** Lets a member that has dialed this one as its contact compare roots. */
   void sendRoots(Session joiner) {
     Map<ChannelId, MemberId> rootsByScope = new LinkedHashMap<>();
     for (ChannelId scope : election.listSharedScopes(joiner.requireDescriptor())) {
-      if (election.isStable(scope, COMPARABLE_ROOT_MILLIS)) {
+      if (roots.isComparable(scope)) {
         rootsByScope.put(scope, election.getRoot(scope));
       }
     }
@@ -411,7 +330,7 @@ final class PartitionRepair {
     list.rootsByScope()
         .forEach(
             (scope, root) -> {
-              if (election.isStable(scope, COMPARABLE_ROOT_MILLIS)
+              if (roots.isComparable(scope)
                   && !root.equals(election.getRoot(scope))) {
                 startLink(
                     new Route(contact.requireDescriptor(), List.of()),
@@ -482,7 +401,7 @@ final class PartitionRepair {
             completeDiscovery(channel);
           }
           if (hasLink
-              ? isStableRoot(channel) || isBackupRoot(channel)
+              ? roots.isStableRoot(channel) || roots.isBackupRoot(channel)
               : !expectedChannels.contains(channel)) {
             representedChannels.add(channel);
           } else if (hasLink && !election.isRoot(channel)) {
@@ -495,28 +414,7 @@ final class PartitionRepair {
         .anyMatch(
             discovery ->
                 !discovery.isComplete
-                    && nowMillis - discovery.startMillis < 2 * STABLE_ROOT_MILLIS);
-  }
-
-  /**
-   * Returns whether this member is the first of the root's neighbors in {@code channel}: laptops
-   * first, then by id.
-   */
-  private boolean isBackupRoot(ChannelId channel) {
-    ActiveLink root = activeView.findLink(election.getRoot(channel));
-    if (root == null || !election.isStable(channel, BACKUP_DELAY_MILLIS)) {
-      return false;
-    }
-    PeerDescriptor own = self.getDescriptor();
-    for (PeerDescriptor other : passiveView.getNeighborView(root.session)) {
-      if ((Scopes.isDirectory(channel) || other.carriesChannel(channel))
-          && (other.isLaptop() == own.isLaptop()
-              ? other.id().compareTo(own.id()) < 0
-              : other.isLaptop())) {
-        return false;
-      }
-    }
-    return true;
+                    && nowMillis - discovery.startMillis < 2 * RootRoles.STABLE_ROOT_MILLIS);
   }
 
   void onSearch(Session sender, Search search) {
@@ -698,7 +596,7 @@ final class PartitionRepair {
 
     void sendSearches(List<ChannelId> representedChannels) {
       long nowMillis = self.getTimeMillis();
-      boolean isStable = isElectionFinished(scope);
+      boolean isStable = roots.isElectionFinished(scope);
       List<Search.Query> entryQueries = new ArrayList<>();
       List<Search.Query> queries = new ArrayList<>();
       // One delay for all channels keeps their refreshes in one frame.
