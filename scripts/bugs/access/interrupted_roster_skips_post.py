@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A member's short connection brings a new member's saved post but not its addition; 30 s later the reader's stream skips that post for good.
+"""A member's short connection brings a new member's saved post but not its addition; 30 s later the reader's stream skips that post permanently.
 
 Kind: loss
 Trigger: ordinary fault

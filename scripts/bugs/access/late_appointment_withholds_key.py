@@ -9,7 +9,7 @@ Got: The authority appoints a device that is offline, and then another. The firs
     again. It and a member that is added later stay at awaiting_key with every device online, and their streams deliver nothing.
     The control run omits the first appointment.
 Cause: The appointment's entry outranks the removal in ChannelRoster.Entry.selectLater, but has a lower version, so
-    Entry.isLaterThan does not end the exclusion in the post's epoch. KeyRing then treats that epoch as not shareable for good.
+    Entry.isLaterThan does not end the exclusion in the post's epoch. KeyRing then treats that epoch as not shareable permanently.
 Fix: Make selectLater and isLaterThan agree: a removal that a later term has inherited stays in force until an addition in that term.
 """
 

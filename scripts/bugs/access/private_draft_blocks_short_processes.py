@@ -7,7 +7,7 @@ Promise: S4, S10
 Got: After 9 processes and 54 s online, all 9 open posts are `stored`, and no other device has one. Before
     PrivateDraftBarrier each was saved in its own process. The control run omits the private post.
 Cause: The private draft needs 8 s of one connection. PrivateDraftBarrier.stallSeconds is only in memory, so its timeout of
-    40 s restarts with each process, and the first open draft blocks its channel for good.
+    40 s restarts with each process, and the first open draft blocks its channel permanently.
 Fix: Store stallSeconds in the state.
 """
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""One byte is damaged in a message that peers have pruned; the device stream then stops for good at an intact message before the gap.
+"""One byte is damaged in a message that peers have pruned; the device stream then stops permanently at an intact message before the gap.
 
 Kind: hang
 Trigger: rare fault

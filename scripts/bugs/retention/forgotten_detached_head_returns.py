@@ -6,7 +6,7 @@ Trigger: ordinary fault
 Promise: C8, C10
 Got: `current` for at most 16 s, and then `behind` until a holder returns.
 Cause: FloorNegotiator.forgetOwedHistory records only floors. The next comparison offers the same detached head, and
-  recordDetachedHead fetches it as evidence again. If the holders are lost, no command makes the channel `current` for good.
+  recordDetachedHead fetches it as evidence again. If the holders are lost, no command makes the channel `current` permanently.
 Fix: store the forgotten detached feeds too, and request no evidence for them.
 """
 
@@ -34,7 +34,7 @@ def run_scenario(lab: Lab) -> str:
     wait_for_texts([peer], ["recent"])
     stop_members(*holders)
     start_members(lab, reader)
-    if IS_CONTROL:  # The evidence is an owed floor, and not a detached head.
+    if IS_CONTROL:  # The evidence is a required floor, and not a detached head.
         follow_channel(reader, CHANNEL, since=since_ms)
         wait_for_texts([reader], ["recent"])
     follow_channel(reader, CHANNEL, since=0)

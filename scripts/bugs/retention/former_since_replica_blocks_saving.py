@@ -5,7 +5,7 @@ Kind: hang
 Trigger: plain use
 Promise: S2, S9
 Got: the post is `stored` after 65 s.
-Cause: ProvisionalFloors.isOwed is false for a replica's excluded floor that has a successor, so the recruited device never fetches
+Cause: ProvisionalFloors.isRequired is false for a replica's excluded floor that has a successor, so the recruited device never fetches
   the author's older messages, and ReplicaAcknowledger.sendAcknowledgement refuses that author for ever.
 Fix: let a replica store the excluded history without offsets, or assign them only when a later follow lowers `since`.
 """

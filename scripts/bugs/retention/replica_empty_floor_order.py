@@ -5,9 +5,9 @@ Kind: wrong answer
 Trigger: plain use
 Promise: promise 3
 Got: sequences 1501 to 1503, 1 to 648, 1504, 649 to 1134, 1505 and so on.
-Cause: ProvisionalFloors.isOwed makes a replica fetch below an excluded floor that has no successor. The post for which it was
+Cause: ProvisionalFloors.isRequired makes a replica fetch below an excluded floor that has no successor. The post for which it was
   recruited attaches to that floor before or during the fetch, and every message gets its offset on arrival.
-Fix: while the history below a floor without a successor is owed, defer appends above that floor.
+Fix: while the history below a floor without a successor is required, defer appends above that floor.
 """
 
 import os

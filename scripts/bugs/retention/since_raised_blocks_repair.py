@@ -6,7 +6,7 @@ Trigger: ordinary fault
 Promise: C17
 Got: The stream ends before the damaged message, although complete peers are online.
 Cause: The messages below the floor are on a branch to which no peer's head leads, so no comparison offers them.
-Fix: Owe the history below an excluded floor that follows a lost message.
+Fix: Require the history below an excluded floor that follows a lost message.
 """
 
 import sys

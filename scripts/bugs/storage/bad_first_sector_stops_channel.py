@@ -6,7 +6,7 @@ Trigger: rare fault
 Promise: S21, S6
 Got: For 45 s every read and post of that channel got 500 store_failure, and the device stream delivered nothing of the intact channel,
 although three peers have every message. docs/storage.md says that messages count as damaged after 10 s of read errors.
-Cause: LogRecovery.replaySegment gives up an unreadable tail only if getRecordBytes() > 0, so not if `.index` has no entry yet.
+Cause: LogRecovery.replaySegment discards an unreadable tail only if getRecordBytes() > 0, so not if `.index` has no entry yet.
 hasSyncedRecord throws for the same sector. journal/bugs/store/bad-tail-sector-stops-channel.md accepts this, but no document names the remedy.
 Every new channel, each 32 MiB and each pruning begin a segment.
 Fix: After the timeout, rename the segment, and begin a new one at its position.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""One sector of a run in store/holders/ is unreadable for good, and the device can no longer post in any channel.
+"""One sector of a run in store/holders/ is permanently unreadable, and the device can no longer post in any channel.
 
 Kind: hang
 Trigger: ordinary fault

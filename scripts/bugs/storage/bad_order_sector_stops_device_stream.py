@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""One sector of a file in `store/device-stream/` is unreadable for good, and the device stream never delivers a message again.
+"""One sector of a file in `store/device-stream/` is permanently unreadable, and the device stream never delivers a message again.
 
 Kind: hang
 Trigger: ordinary fault

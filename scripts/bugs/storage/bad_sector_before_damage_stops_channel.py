@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A segment has an unreadable sector and a flipped bit in the next message; the channel stops for good, although three peers have every message.
+"""A segment has an unreadable sector and a flipped bit in the next message; the channel stops permanently, although three peers have every message.
 
 Kind: hang
 Trigger: rare fault

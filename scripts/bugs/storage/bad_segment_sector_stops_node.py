@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""The only sector of a quiet channel's segment is unreadable for good; the node does not start, and peers never repair the channel.
+"""The only sector of a quiet channel's segment is permanently unreadable; the node does not start, and peers never repair the channel.
 
 Kind: crash
 Trigger: ordinary fault

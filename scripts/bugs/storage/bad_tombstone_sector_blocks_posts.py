@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""One sector of a channel's tombstones is unreadable for good, and the device can no longer post in that channel.
+"""One sector of a channel's tombstones is permanently unreadable, and the device can no longer post in that channel.
 
 Kind: hang
 Trigger: ordinary fault

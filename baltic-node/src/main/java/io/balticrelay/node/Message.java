@@ -31,7 +31,6 @@ public record Message(
     boolean isAuthorRevoked,
     @Nullable String authorName,
     boolean isBackfill) {
-  
 
   /** Returns whether the message is in no stream yet, because its predecessors have not arrived. */
   public boolean isPreview() {

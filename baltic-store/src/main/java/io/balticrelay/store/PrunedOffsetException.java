@@ -4,14 +4,11 @@ package io.balticrelay.store;
 public final class PrunedOffsetException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
-  
-
   PrunedOffsetException(long offset, long floorOffset) {
     super(
         "retention has deleted the messages up to offset "
             + floorOffset
             + ", so no read can start after offset "
             + offset);
-    
   }
 }

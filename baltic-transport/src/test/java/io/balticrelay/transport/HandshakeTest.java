@@ -164,17 +164,17 @@ class HandshakeTest {
 
   @Test
   void refusesContactOfAnotherDeployment() {
-    VirtualHost stranger = new VirtualHost(clock, TestEndpoint.createKeys(2));
+    VirtualHost outsider = new VirtualHost(clock, TestEndpoint.createKeys(2));
 
-    Connection connection = dialer.dialContact(stranger);
+    Connection connection = dialer.dialContact(outsider);
     clock.runFor(15_000);
 
     assertThat(connection.getFailure()).isEqualTo(Connection.Failure.UNTRUSTED_PEER);
     assertThat(dialer.closed).containsExactly(connection);
     assertThat(dialer.connected).isEmpty();
-    assertThat(stranger.connected).isEmpty();
-    assertThat(stranger.closed).isEmpty();
-    assertThat(stranger.transport.getConnections(0)).isEmpty();
+    assertThat(outsider.connected).isEmpty();
+    assertThat(outsider.closed).isEmpty();
+    assertThat(outsider.transport.getConnections(0)).isEmpty();
   }
 
   @Test
@@ -190,14 +190,14 @@ class HandshakeTest {
 
   private void assertRefused(byte[] privateKey, Credential credential) {
     byte[] secret = TestEndpoint.createKeys(1).deploymentSecret();
-    VirtualHost stranger =
+    VirtualHost outsider =
         new VirtualHost(clock, new DeviceKeys(privateKey, credential, secret, peer -> true));
-    Connection connection = stranger.dialContact(acceptor);
+    Connection connection = outsider.dialContact(acceptor);
     connection.sendFrame(TestFrame.createRandom(Lane.CONTROL, 10, 1));
     clock.runFor(1000);
 
     assertThat(connection.getFailure()).isEqualTo(Connection.Failure.REFUSED);
-    assertThat(stranger.closed).containsExactly(connection);
+    assertThat(outsider.closed).containsExactly(connection);
     assertThat(acceptor.connected).isEmpty();
     assertThat(acceptor.frames).isEmpty();
   }
@@ -222,7 +222,7 @@ class HandshakeTest {
   void showsNoCredentialToDialerWithoutDeploymentSecret(boolean isLink) {
     List<Credential> shown = new ArrayList<>();
     DeviceKeys keys = TestEndpoint.createKeys(2);
-    VirtualHost stranger =
+    VirtualHost outsider =
         new VirtualHost(
             clock,
             new DeviceKeys(
@@ -234,9 +234,9 @@ class HandshakeTest {
         };
     if (isLink) {
       acceptor.openLink(NONCE, dialer, false);
-      openLink(stranger, acceptor, true);
+      openLink(outsider, acceptor, true);
     } else {
-      stranger.dialContact(acceptor);
+      outsider.dialContact(acceptor);
     }
     clock.runFor(1000);
     assertThat(shown).isEmpty();

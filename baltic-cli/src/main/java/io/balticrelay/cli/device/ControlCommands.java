@@ -66,7 +66,7 @@ public final class ControlCommands {
         names = "--max-bytes",
         paramLabel = "N",
         description =
-            "Keep only the newest N bytes, at least 8388608; 0 for all. The device stops being a holder of the channel for good.")
+            "Keep only the newest N bytes, at least 8388608; 0 for all. The device stops being a holder of the channel permanently.")
     @Nullable String maxBytes;
 
     @Override

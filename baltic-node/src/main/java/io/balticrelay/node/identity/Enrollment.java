@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  * approves it, and the device installs the approval.
  *
  * <p>The request is not secret. <b>The approval is:</b> it contains the authority's public key,
- * with which a stranger can start handshakes and read the members' credentials. Pass it only to its
- * device, and neither log nor publish it.
+ * with which a non-member can start handshakes and read the members' credentials. Pass it only to
+ * its device, and neither log nor publish it.
  */
 public final class Enrollment {
   private static final String REQUEST_PREFIX = "baltic-request-1.";

@@ -4,7 +4,6 @@ import io.balticrelay.node.BalticNode;
 import io.balticrelay.node.NodeListener;
 import io.balticrelay.node.internal.state.FollowedChannels;
 import io.balticrelay.node.internal.state.StoredCredentials;
-import io.balticrelay.protocol.channel.FetchPriority;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.Credential;
 import io.balticrelay.protocol.identity.MemberId;
@@ -141,7 +140,9 @@ public final class EventDispatcher implements Membership.Listener, Messaging.Lis
   }
 
   @Override
-  public boolean isChannelLimited(ChannelId channel) { return followedChannels.isLimited(channel); }
+  public boolean isChannelLimited(ChannelId channel) {
+    return followedChannels.isLimited(channel);
+  }
 
   @Override
   public void onDigestFailed(ChannelId channel, RuntimeException failure) {

@@ -203,7 +203,7 @@ final class AttachmentSaver {
   private void updatePlacements() {
     checkHolders();
     List.copyOf(activePlacements.keySet()).forEach(id -> updatePlacement(id, activePlacements));
-    AttachmentId stuckId = null;
+    AttachmentId stalledId = null;
     for (int attemptCount = Math.min(MAX_ATTEMPT_COUNT, waitingPlacements.size());
         attemptCount > 0
             && activePlacements.size() < MAX_ACTIVE_COUNT
@@ -211,14 +211,14 @@ final class AttachmentSaver {
         attemptCount--) {
       AttachmentId id = waitingPlacements.keySet().iterator().next();
       updatePlacement(id, waitingPlacements);
-      stuckId = waitingPlacements.containsKey(id) ? id : stuckId;
+      stalledId = waitingPlacements.containsKey(id) ? id : stalledId;
     }
-    if (stuckId != null && context.getTimeMillis() >= nextLinkRequestMillis) {
+    if (stalledId != null && context.getTimeMillis() >= nextLinkRequestMillis) {
       nextLinkRequestMillis =
           context.getTimeMillis()
               + LINK_BACKOFF.getDelayMillis(++linkRequestCount, context.getRandom());
-      context.getOverlay().requestLink(stuckId.channel());
-      context.getOverlay().requestNonCarrier(stuckId.channel());
+      context.getOverlay().requestLink(stalledId.channel());
+      context.getOverlay().requestNonCarrier(stalledId.channel());
     }
     if (!activePlacements.isEmpty() || !waitingPlacements.isEmpty()) {
       timer.scheduleWithin(POLL_MILLIS);

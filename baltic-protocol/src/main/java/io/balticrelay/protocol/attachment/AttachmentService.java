@@ -27,7 +27,7 @@ public final class AttachmentService {
   private final Downloads downloads;
   private final ProxyFetches proxies;
   private final BlockServer server;
-  private final PinDuties duties;
+  private final PinJobs pinJobs;
   private final AttachmentSaver saver;
 
   /**
@@ -53,8 +53,8 @@ public final class AttachmentService {
     proxies = new ProxyFetches(context, table, routes, downloads, server);
     saver = new AttachmentSaver(context, table, downloads, isLimited, savedListener);
     // An unsaved own attachment is known as such only by its role, which a pin would replace.
-    duties =
-        new PinDuties(
+    pinJobs =
+        new PinJobs(
             context,
             table,
             downloads,
@@ -74,7 +74,7 @@ public final class AttachmentService {
     handlers.register(BlockRequest.class, server::onRequest);
     handlers.register(HolderRoute.class, this::onRoute);
     handlers.register(PolicyFrame.class, pruner.policies::onFrame);
-    handlers.register(PinRequest.class, duties::onRequest);
+    handlers.register(PinRequest.class, pinJobs::onRequest);
     handlers.register(
         Availability.class,
         (link, frame) -> useDownload(frame, download -> download.onAvailability(link, frame)));
@@ -84,7 +84,7 @@ public final class AttachmentService {
     handlers.register(
         PinResponse.class,
         (link, frame) -> {
-          duties.onResponse(link, frame);
+          pinJobs.onResponse(link, frame);
           saver.onResponse(link, frame);
         });
   }
@@ -103,7 +103,7 @@ public final class AttachmentService {
 
   /** The author is none, so that it uploads once. */
   private boolean isSource(AttachmentId id) {
-    return (table.isComplete(id) && table.findRole(id) != AttachmentRole.OWN) || duties.hasDuty(id);
+    return (table.isComplete(id) && table.findRole(id) != AttachmentRole.OWN) || pinJobs.hasJob(id);
   }
 
   private void deleteExpired(AttachmentId id) {
@@ -169,7 +169,7 @@ public final class AttachmentService {
 
   /** Returns whether this device holds {@code id} for others, or is about to. */
   public boolean isHolder(AttachmentId id) {
-    return table.findRole(id) == AttachmentRole.PINNED || duties.hasDuty(id);
+    return table.findRole(id) == AttachmentRole.PINNED || pinJobs.hasJob(id);
   }
 
   /**

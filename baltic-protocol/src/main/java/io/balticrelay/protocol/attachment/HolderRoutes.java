@@ -67,7 +67,7 @@ final class HolderRoutes {
   }
 
   /** Asks each of the channel's laptops among the neighbors once. Returns whether there is any. */
-  boolean queryNeighbors(AttachmentId id) {
+  boolean askNeighbors(AttachmentId id) {
     Search search = openSearch(id);
     search.distances.keySet().removeIf(link -> !Links.isOpen(context, link));
     for (Link link : context.getLinks()) {
@@ -85,7 +85,7 @@ final class HolderRoutes {
     if (isRouter(id)) {
       openSearch(id).subscribers.put(link, NO_ROUTE);
       if (getDistance(id) == NO_ROUTE) {
-        queryNeighbors(id);
+        askNeighbors(id);
       }
       advertiseDistance(id);
     }

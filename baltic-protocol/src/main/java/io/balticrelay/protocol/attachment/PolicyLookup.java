@@ -32,28 +32,28 @@ final class PolicyLookup {
 
   private final NodeContext context;
   private final Timer timer;
-  private final Set<Link> askedLinks = new HashSet<>();
+  private final Set<Link> queriedLinks = new HashSet<>();
   private final Map<ChannelId, RetentionPolicy> policies = new TreeMap<>();
   private final Map<ChannelId, Long> highestVersions = new TreeMap<>();
-  private List<AttachmentId> askedIds = List.of();
+  private List<AttachmentId> queriedIds = List.of();
   private Consumer<Map<ChannelId, RetentionPolicy>> callback = unused -> {};
   private int remainingPollCount;
 
   PolicyLookup(NodeContext context) {
     this.context = context;
-    timer = context.createTimer(this::askNewLinks);
+    timer = context.createTimer(this::queryNewLinks);
   }
 
   /** Takes one attachment of each channel, and passes the policies that arrive to {@code onEnd}. */
   void startLookup(List<AttachmentId> ids, Consumer<Map<ChannelId, RetentionPolicy>> onEnd) {
     List<AttachmentId> shuffledIds = new ArrayList<>(ids);
     Collections.shuffle(shuffledIds, context.getRandom());
-    askedIds = shuffledIds.subList(0, Math.min(MAX_CHANNEL_COUNT, ids.size()));
-    askedLinks.clear();
+    queriedIds = shuffledIds.subList(0, Math.min(MAX_CHANNEL_COUNT, ids.size()));
+    queriedLinks.clear();
     policies.clear();
     callback = onEnd;
     remainingPollCount = POLL_COUNT;
-    askedIds.stream()
+    queriedIds.stream()
         .filter(
             id ->
                 context.getLinks().stream()
@@ -61,19 +61,19 @@ final class PolicyLookup {
                         link -> link.getNeighbor().getDescriptor().carriesChannel(id.channel())))
         .limit(MAX_VISIT_COUNT)
         .forEach(id -> context.getOverlay().visitHolders(AttachmentTable.getHolderScope(id)));
-    askNewLinks();
+    queryNewLinks();
   }
 
-  private void askNewLinks() {
+  private void queryNewLinks() {
     if (remainingPollCount-- == 0) {
-      askedIds = List.of();
-      askedLinks.clear();
+      queriedIds = List.of();
+      queriedLinks.clear();
       callback.accept(policies);
       return;
     }
     for (Link link : context.getLinks()) {
-      if (!link.isLiveLaneFull() && askedLinks.add(link)) {
-        askedIds.forEach(id -> link.sendFrame(new PolicyFrame(id, null)));
+      if (!link.isLiveLaneFull() && queriedLinks.add(link)) {
+        queriedIds.forEach(id -> link.sendFrame(new PolicyFrame(id, null)));
       }
     }
     timer.scheduleWithin(POLL_MILLIS);
@@ -83,7 +83,7 @@ final class PolicyLookup {
     Statement policy = frame.policy();
     if (policy == null) {
       context.tryStoreOperation(() -> answerRequest(link, frame.id()));
-    } else if (askedIds.contains(frame.id())) {
+    } else if (queriedIds.contains(frame.id())) {
       addPolicy(link, frame.id().channel(), policy);
     }
   }

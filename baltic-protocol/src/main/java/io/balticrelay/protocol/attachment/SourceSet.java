@@ -60,7 +60,7 @@ final class SourceSet {
 
     long retryMillis;
     private final BitSet offeredChunks = new BitSet();
-    private boolean isAskedAgain;
+    private boolean isQueryRepeated;
     private boolean hasAnswered;
     private boolean isPinning;
     private boolean isFallback;
@@ -97,8 +97,8 @@ final class SourceSet {
    */
   void onQuery(Link link) {
     Source source = sources.get(link);
-    if (source != null && !source.isAskedAgain && !link.isLiveLaneFull()) {
-      source.isAskedAgain = true;
+    if (source != null && !source.isQueryRepeated && !link.isLiveLaneFull()) {
+      source.isQueryRepeated = true;
       link.sendFrame(new AvailabilityQuery(id));
     }
   }
@@ -136,16 +136,16 @@ final class SourceSet {
     wasRead = isRead;
     boolean isStalled =
         nowMillis - progressMillis >= (isAwaited ? READER_STALL_MILLIS : HOLDER_STALL_MILLIS);
-    boolean asksAll =
+    boolean queriesAllLinks =
         isStalled || demands.stream().anyMatch(demand -> !maySupply(demand.getUpstream()));
-    queryNeighbors(demands, asksAll);
-    if (!asksAll) {
+    askNeighbors(demands, queriesAllLinks);
+    if (!queriesAllLinks) {
       return;
     }
     // A repair may never end, so it floods the laptops only at the rate of its searches.
     boolean expectsRoute =
         (isAwaited || nowMillis >= nextSearchMillis)
-            && routes.queryNeighbors(id)
+            && routes.askNeighbors(id)
             && nowMillis - startMillis < ROUTE_TIMEOUT_MILLIS;
     // A proxy was chosen for its route, and each wait would add up along the path.
     if (isRead
@@ -180,11 +180,11 @@ final class SourceSet {
             || !source.offeredChunks.isEmpty());
   }
 
-  private void queryNeighbors(List<Demand> demands, boolean asksAll) {
+  private void askNeighbors(List<Demand> demands, boolean queriesAllLinks) {
     sources.keySet().removeIf(link -> !Links.isOpen(context, link));
     for (Link link : context.getLinks()) {
       boolean isUpstream = demands.stream().anyMatch(demand -> link.equals(demand.getUpstream()));
-      if ((asksAll || isUpstream) && !sources.containsKey(link) && !link.isLiveLaneFull()) {
+      if ((queriesAllLinks || isUpstream) && !sources.containsKey(link) && !link.isLiveLaneFull()) {
         sources.put(link, new Source());
         link.sendFrame(new AvailabilityQuery(id));
       }

@@ -184,8 +184,8 @@ public final class EagerPeers implements SendScheduler.Tree {
       shed = getSupplyRate(child) <= getSupplyRate(shed) ? child : shed;
     }
     boolean isSupplier = 2 * getSupplyRate(shed) > getMessageRate();
-    boolean isOnlyOutlet = getLinkCount() == 2 && 2 * getOwnRate() < getMessageRate();
-    if (!isForced && (isSupplier || isOnlyOutlet)) {
+    boolean isOnlyForwarder = getLinkCount() == 2 && 2 * getOwnRate() < getMessageRate();
+    if (!isForced && (isSupplier || isOnlyForwarder)) {
       return null;
     }
     channel.getContext().incrementCounter(Counter.CHILDREN_SHED);

@@ -63,7 +63,7 @@ public final class PageFetcher {
     final @Nullable ConversationPosition before;
     final int messageCount;
     final Consumer<@Nullable PeerPage> callback;
-    final Set<ChannelPeer> askedPeers = new HashSet<>();
+    final Set<ChannelPeer> queriedPeers = new HashSet<>();
 
     /** The start, or the last part of a response. */
     long progressMillis;
@@ -144,7 +144,7 @@ public final class PageFetcher {
     List<ChannelPeer> peers = new ArrayList<>(channel.getPeers());
     peers.removeIf(
         peer ->
-            fetch.askedPeers.contains(peer)
+            fetch.queriedPeers.contains(peer)
                 || peer.getLink().getNeighbor().isSuspected()
                 || !(isCurrentHolder(peer) || (acceptsAnyPeer && !peer.isOnDemand())));
     if (peers.isEmpty()) {
@@ -152,7 +152,7 @@ public final class PageFetcher {
       return;
     }
     ChannelPeer peer = Collections.min(peers, SOURCE_ORDER);
-    fetch.askedPeers.add(peer);
+    fetch.queriedPeers.add(peer);
     fetch.nextRequestMillis = context.getTimeMillis() + HEDGE_MILLIS;
     requests.put(nextRequestId, new Request(fetch, peer));
     context.getOverlay().retainLink(peer.getLink().getNeighbor());

@@ -72,7 +72,7 @@ public final class ChannelPeer {
 
   /**
    * Returns the peer's {@link Channel#getHistoryStartMillis}, or 0 before its first status. A
-   * limited peer vouches for no past time.
+   * limited peer confirms no past time.
    */
   public long getHistoryStartMillis() {
     if (status == null) {

@@ -132,7 +132,8 @@ public final class DependencyCipher {
 
   private MessageHeader decryptEntries(MessageHeader header) {
     Map<ChannelId, Dependency> entriesByToken = new HashMap<>();
-    HeaderExtension.getAllDependencies(header).forEach(named -> entriesByToken.put(named.channel(), named));
+    HeaderExtension.getAllDependencies(header)
+        .forEach(named -> entriesByToken.put(named.channel(), named));
     Map<Dependency, Dependency> replacements = new HashMap<>();
     for (ChannelId channel : policy.getPrivateChannels()) {
       for (int index = 0; ; index++) {

@@ -67,7 +67,7 @@ public final class NodeContext extends PortContext {
     this.isMetered = isMetered;
   }
 
-  /** Returns whether the device is about to leave for good, and so must not become a holder. */
+  /** Returns whether the device is about to leave permanently, and so must not become a holder. */
   public boolean isRetiring() {
     return isRetiring;
   }

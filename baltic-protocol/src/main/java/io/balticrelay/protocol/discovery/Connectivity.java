@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Everything that a member does to get connections: contacts, reachability, tickets and paths. The
- * membership decides which links it wants, and calls this class to open them.
+ * membership decides which links it needs, and calls this class to open them.
  */
 public final class Connectivity implements FrameDispatcher.ConnectionHandler {
   /** A member without links reports this many failures of contacts that it has learned. */
@@ -122,7 +122,7 @@ public final class Connectivity implements FrameDispatcher.ConnectionHandler {
     nat.onNetworkChanged();
     prober.onNetworkChanged();
     exchange.onNetworkChanged();
-    dialer.forgetFailures();
+    dialer.clearFailures();
     client.restartEntry(isOnline);
   }
 

@@ -181,7 +181,7 @@ final class ContactDirectory {
   }
 
   /** Returns whether {@code entry}, if it is authentic, would change the directory. */
-  boolean isNews(ContactList.Entry entry) {
+  boolean changesDirectory(ContactList.Entry entry) {
     Contact contact = publicContacts.get(entry.record().member());
     if (contact == null) {
       return !getDialableAddresses(entry).isEmpty();
@@ -193,8 +193,8 @@ final class ContactDirectory {
   }
 
   /**
-   * Applies an authentic entry for which {@link #isNews} holds. Returns whether the addresses of a
-   * known contact have changed.
+   * Applies an authentic entry for which {@link #changesDirectory} holds. Returns whether the
+   * addresses of a known contact have changed.
    */
   boolean addRecord(ContactList.Entry entry) {
     ContactRecord record = entry.record();

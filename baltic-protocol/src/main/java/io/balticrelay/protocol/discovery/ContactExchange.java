@@ -233,7 +233,7 @@ final class ContactExchange implements SessionTable.Listener {
             ContactList.Entry.of(record, path.isRelayed() ? List.of() : List.of(path.address()));
         returnLaterRecord(session, record);
       }
-      if (isNews(entry) && unverifiedEntries.size() < ContactDirectory.CONTACT_CAPACITY) {
+      if (changesDirectory(entry) && unverifiedEntries.size() < ContactDirectory.CONTACT_CAPACITY) {
         unverifiedEntries.add(new Received(session, entry));
       }
     }
@@ -251,13 +251,13 @@ final class ContactExchange implements SessionTable.Listener {
     }
   }
 
-  private boolean isNews(ContactList.Entry entry) {
+  private boolean changesDirectory(ContactList.Entry entry) {
     ContactRecord record = entry.record();
     if (record.member().equals(self.getId())) {
       return record.sequence() >= ownSequence
           && (ownRecord == null || !ownRecord.encoded().equals(record.encoded()));
     }
-    return !isBlocked.test(record.member()) && directory.isNews(entry);
+    return !isBlocked.test(record.member()) && directory.changesDirectory(entry);
   }
 
   private void scheduleVerification(long delayMillis) {
@@ -273,7 +273,7 @@ final class ContactExchange implements SessionTable.Listener {
     while (verifiedCount < BATCH_SIZE && !unverifiedEntries.isEmpty()) {
       Received received = unverifiedEntries.remove();
       ContactRecord record = received.entry().record();
-      if (!isNews(received.entry())) {
+      if (!changesDirectory(received.entry())) {
         continue;
       }
       verifiedCount++;

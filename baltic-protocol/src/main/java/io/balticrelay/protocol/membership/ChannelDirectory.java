@@ -273,7 +273,9 @@ final class ChannelDirectory {
     return origin.equals(isLongest ? firstArchiver : firstUncopiedArchiver);
   }
 
-  /** If every member is a neighbor, each has heard of this root directly, and registers at once. */
+  /**
+   * If every member is a neighbor, each has learned of this root directly, and registers at once.
+   */
   private long getConclusiveMillis() {
     if (!passiveView.isEmpty()) {
       return CONCLUSIVE_MILLIS;

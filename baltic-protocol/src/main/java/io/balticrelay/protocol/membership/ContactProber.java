@@ -1,40 +1,21 @@
 package io.balticrelay.protocol.membership;
 
-import io.balticrelay.protocol.collection.BoundedCollections;
-import io.balticrelay.protocol.discovery.Connectivity;
 import io.balticrelay.protocol.discovery.ContactClient;
 import io.balticrelay.protocol.discovery.ContactSearch;
 import io.balticrelay.protocol.identity.ChannelId;
-import io.balticrelay.protocol.identity.MemberId;
-import io.balticrelay.protocol.link.Backoff;
 import io.balticrelay.protocol.link.LocalMember;
-import io.balticrelay.protocol.link.Session;
-import io.balticrelay.protocol.overlay.ArchiveVersion;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
-import io.balticrelay.protocol.port.Counter;
-import io.balticrelay.protocol.signaling.Offer;
-import io.balticrelay.protocol.signaling.Refusal;
-import io.balticrelay.protocol.signaling.Route;
-import io.balticrelay.protocol.signaling.RouteDialer;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.Collections;
-import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.Random;
 import java.util.Set;
-import java.util.TreeSet;
-import java.util.function.Consumer;
-import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
-/** Dials contacts on behalf of a component, so that {@link PartitionRepair} can compare roots with them. The roots and some of their neighbors probe contacts, and all members {@link ContactSearch dial the silent ones}. */
+/**
+ * Dials contacts on behalf of a component, so that {@link PartitionRepair} can compare roots with
+ * them. The roots and some of their neighbors probe contacts, and all members {@link ContactSearch
+ * dial the silent ones}.
+ */
 final class ContactProber {
   private static final int PROBE_INTERVAL_MILLIS = 2000;
 
@@ -56,15 +37,22 @@ final class ContactProber {
   private long nextProbeMillis;
   private long nextBackupProbeMillis;
 
-  ContactProber(LocalMember self, ActiveView activeView, PassiveView passiveView, RootElection election, RootRoles roots, ContactClient contacts, ContactSearch contactSearch) {
-this.self = self;
-this.activeView = activeView;
-this.passiveView = passiveView;
-this.election = election;
-this.roots = roots;
-this.contacts = contacts;
-this.contactSearch = contactSearch;
-}
+  ContactProber(
+      LocalMember self,
+      ActiveView activeView,
+      PassiveView passiveView,
+      RootElection election,
+      RootRoles roots,
+      ContactClient contacts,
+      ContactSearch contactSearch) {
+    this.self = self;
+    this.activeView = activeView;
+    this.passiveView = passiveView;
+    this.election = election;
+    this.roots = roots;
+    this.contacts = contacts;
+    this.contactSearch = contactSearch;
+  }
 
   void onTick(Set<ChannelId> carriedChannels) {
     probeContacts(carriedChannels);
@@ -75,9 +63,7 @@ this.contactSearch = contactSearch;
     // A new root has not probed yet, and its failures may be old.
     boolean isReporter =
         Scopes.DIRECTORIES.stream()
-            .anyMatch(
-                scope ->
-                    election.isRoot(scope) && roots.isComparable(scope));
+            .anyMatch(scope -> election.isRoot(scope) && roots.isComparable(scope));
     election.setSilentContacts(isReporter ? contactSearch.listSilentAddresses() : List.of());
     Set<InetSocketAddress> reportedAddresses = new HashSet<>();
     Scopes.DIRECTORIES.forEach(
@@ -103,9 +89,7 @@ this.contactSearch = contactSearch;
     }
     // After a partition, a contact in the channel is nearer than a walk through a directory.
     List<ChannelId> channels = new ArrayList<>(carriedChannels);
-    channels.removeIf(
-        channel ->
-            !election.isRoot(channel) || !roots.isComparable(channel));
+    channels.removeIf(channel -> !election.isRoot(channel) || !roots.isComparable(channel));
     if (!channels.isEmpty()) {
       contacts.probeCarriers(1, channels);
     }

@@ -6,7 +6,7 @@ import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 import io.balticrelay.protocol.wire.schema.MembershipSchema;
 
-/** Tells a member that the sender hears from another process with its identity. */
+/** Tells a member that the sender receives packets from another process with its identity. */
 public record DuplicateIdentityNotice() implements ControlFrame {
   public static DuplicateIdentityNotice readFrom(WireReader reader) {
     reader.readProto(MembershipSchema.DuplicateIdentityNotice.parser());

@@ -57,7 +57,8 @@ public interface Membership {
   String acceptInvite(String offerText);
 
   /**
-   * Takes the text of {@link #acceptInvite} and opens the link. {@code onResult} takes null once the link is up, or else the cause.
+   * Takes the text of {@link #acceptInvite} and opens the link. {@code onResult} takes null once
+   * the link is up, or else the cause.
    *
    * @throws IllegalArgumentException if the text is malformed, expired or already used
    */

@@ -2,8 +2,6 @@ package io.balticrelay.protocol.membership;
 
 import io.balticrelay.protocol.collection.BoundedCollections;
 import io.balticrelay.protocol.discovery.Connectivity;
-import io.balticrelay.protocol.discovery.ContactClient;
-import io.balticrelay.protocol.discovery.ContactSearch;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.link.Backoff;
@@ -16,7 +14,6 @@ import io.balticrelay.protocol.signaling.Offer;
 import io.balticrelay.protocol.signaling.Refusal;
 import io.balticrelay.protocol.signaling.Route;
 import io.balticrelay.protocol.signaling.RouteDialer;
-import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -39,8 +36,8 @@ import org.jspecify.annotations.Nullable;
  * simultaneous joins form them.
  *
  * <ul>
- *   <li><b>The membership.</b> {@link ContactProber} dials contacts. Every member that has dialed a contact
- *       compares roots with it. Different roots lead to a link.
+ *   <li><b>The membership.</b> {@link ContactProber} dials contacts. Every member that has dialed a
+ *       contact compares roots with it. Different roots lead to a link.
  *   <li><b>A channel.</b> Each component is registered at both {@link ChannelDirectory directories}
  *       by its root and by a backup root, which link to the other components and once to each
  *       archive. No contact is involved, and no single member is necessary.
@@ -50,8 +47,6 @@ import org.jspecify.annotations.Nullable;
  * reached, or a neighbor in the channel says that its own is.
  */
 final class PartitionRepair {
-
-
 
   /**
    * A faulty root or directory may delay discovery, but a complete member must say so within 30 s.
@@ -69,8 +64,6 @@ final class PartitionRepair {
 
   /** Later attempts of a search start with random hops. */
   private static final int DIRECT_ATTEMPT_COUNT = 2;
-
-
 
   private static final int MAX_MERGE_LINK_COUNT = 2;
 
@@ -178,7 +171,15 @@ final class PartitionRepair {
     this.election = election;
     this.dialer = connectivity.getDialer();
     roots = new RootRoles(self, activeView, passiveView, election);
- prober = new ContactProber(self, activeView, passiveView, election, roots, connectivity.getContacts(), connectivity.getContactSearch());
+    prober =
+        new ContactProber(
+            self,
+            activeView,
+            passiveView,
+            election,
+            roots,
+            connectivity.getContacts(),
+            connectivity.getContactSearch());
     this.completionListener = completionListener;
     Scopes.DIRECTORIES.forEach(scope -> directories.add(new Directory(scope)));
   }
@@ -238,7 +239,7 @@ final class PartitionRepair {
     return channels;
   }
 
-  void forgetArchiveVisits(ChannelId scope, @Nullable MemberId holder) {
+  void clearArchiveVisits(ChannelId scope, @Nullable MemberId holder) {
     Discovery discovery = discoveries.get(scope);
     if (discovery != null
         && discovery
@@ -330,8 +331,7 @@ final class PartitionRepair {
     list.rootsByScope()
         .forEach(
             (scope, root) -> {
-              if (roots.isComparable(scope)
-                  && !root.equals(election.getRoot(scope))) {
+              if (roots.isComparable(scope) && !root.equals(election.getRoot(scope))) {
                 startLink(
                     new Route(contact.requireDescriptor(), List.of()),
                     Offer.Purpose.MERGE,
@@ -731,7 +731,7 @@ final class PartitionRepair {
         for (SearchReply.Entry entry : reply.entries()) {
           if (entry.channel().equals(channel)) {
             // A joiner with many channels first tries one carrier of each.
-            boolean isSpare =
+            boolean isRedundant =
                 self.getDescriptor().hasManyChannels()
                     && !entry.isArchive()
                     && !discovery.hadLink
@@ -745,7 +745,7 @@ final class PartitionRepair {
                             discovery,
                             entry,
                             Paths.joinRoute(reply.path(), entry.route()),
-                            isSpare)));
+                            isRedundant)));
           }
         }
         Registration registration = getRegistration(discovery);
@@ -787,7 +787,7 @@ final class PartitionRepair {
   }
 
   private Outcome linkToEntry(
-      Discovery discovery, SearchReply.Entry entry, Route route, boolean isSpare) {
+      Discovery discovery, SearchReply.Entry entry, Route route, boolean isRedundant) {
     MemberId member = route.member().id();
     ActiveLink link = activeView.findLink(member);
     if (link != null && !link.isSuspected()) {
@@ -800,7 +800,7 @@ final class PartitionRepair {
       BoundedCollections.evictEldest(discovery.visitedArchives, Search.Query.MAX_VISITED_COUNT);
       return Outcome.VISITED;
     }
-    if (!dialer.isLinking(member) && !isSpare) {
+    if (!dialer.isLinking(member) && !isRedundant) {
       startLink(
           route,
           discovery.hadLink && !entry.isArchive()

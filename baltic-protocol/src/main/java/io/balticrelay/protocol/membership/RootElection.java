@@ -89,7 +89,7 @@ final class RootElection {
     /** The last signs of life of expired roots. Only a later one revives a root. */
     final ArrayDeque<Root> expiredRoots = new ArrayDeque<>(1);
 
-    /** Null until this member has heard of a root or has become a candidate. */
+    /** Null until this member has learned of a root or has become a candidate. */
     @Nullable Root root;
 
     /** Present while this member is the root. */
@@ -337,8 +337,8 @@ final class RootElection {
   }
 
   /**
-   * Returns whether the root may owe its election to a rejection. The rejected one may be alive,
-   * and have the registrations of its neighbors.
+   * Returns whether the root may have been elected because of a rejection. The rejected one may be
+   * alive, and have the registrations of its neighbors.
    */
   boolean isProvisional(ChannelId scope) {
     int rejectionCount = 0;
@@ -422,7 +422,7 @@ final class RootElection {
         (getTimeMillis() < demotedUntilMillis ? 4 : 0)
             + (own.isLaptop() ? 0 : 2)
             + (isUplinkReserved ? 1 : 0);
-    // The lowest bit only breaks ties, against a joiner that has heard of no root in time.
+    // The lowest bit only breaks ties, against a joiner that has learned of no root in time.
     boolean isJoiner = !Scopes.isDirectory(scope) && getTimeMillis() - joinMillis < JOINER_MILLIS;
     return 2 * unsuitability + (isJoiner ? 1 : 0);
   }

@@ -1,40 +1,13 @@
 package io.balticrelay.protocol.membership;
 
-import io.balticrelay.protocol.collection.BoundedCollections;
-import io.balticrelay.protocol.discovery.Connectivity;
-import io.balticrelay.protocol.discovery.ContactClient;
-import io.balticrelay.protocol.discovery.ContactSearch;
 import io.balticrelay.protocol.identity.ChannelId;
-import io.balticrelay.protocol.identity.MemberId;
-import io.balticrelay.protocol.link.Backoff;
 import io.balticrelay.protocol.link.LocalMember;
-import io.balticrelay.protocol.link.Session;
-import io.balticrelay.protocol.overlay.ArchiveVersion;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
-import io.balticrelay.protocol.port.Counter;
-import io.balticrelay.protocol.signaling.Offer;
-import io.balticrelay.protocol.signaling.Refusal;
-import io.balticrelay.protocol.signaling.Route;
-import io.balticrelay.protocol.signaling.RouteDialer;
-import java.net.InetSocketAddress;
-import java.util.ArrayList;
-import java.util.Collection;
-import java.util.Collections;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.Random;
-import java.util.Set;
-import java.util.TreeSet;
-import java.util.function.Consumer;
-import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
-/** Tells whether a scope's root is old enough to act on, and whether this member is the root or its backup. */
+/**
+ * Tells whether a scope's root is old enough to act on, and whether this member is the root or its
+ * backup.
+ */
 final class RootRoles {
   /** A younger root may be about to learn of a better one. A neighbor of all learns that sooner. */
   static final int STABLE_ROOT_MILLIS = 1000;
@@ -49,15 +22,18 @@ final class RootRoles {
   private final PassiveView passiveView;
   private final RootElection election;
 
-  RootRoles(LocalMember self, ActiveView activeView, PassiveView passiveView, RootElection election) {
-this.self = self;
-this.activeView = activeView;
-this.passiveView = passiveView;
-this.election = election;
-}
+  RootRoles(
+      LocalMember self, ActiveView activeView, PassiveView passiveView, RootElection election) {
+    this.self = self;
+    this.activeView = activeView;
+    this.passiveView = passiveView;
+    this.election = election;
+  }
 
   /** Returns whether another root in {@code scope} would show another component. */
-  boolean isComparable(ChannelId scope) { return election.isStable(scope, COMPARABLE_ROOT_MILLIS); }
+  boolean isComparable(ChannelId scope) {
+    return election.isStable(scope, COMPARABLE_ROOT_MILLIS);
+  }
 
   boolean isStableRoot(ChannelId scope) {
     return election.isRoot(scope) && isElectionFinished(scope);

@@ -86,7 +86,7 @@ final class SourceRanking implements PunchPolicy {
   }
 
   @Override
-  public boolean isSpareSource(PeerDescriptor peer) {
+  public boolean isRedundantSource(PeerDescriptor peer) {
     return peer.hasFastUplink()
         && isMajorSource(peer)
         && sourceCounts.get().keySet().stream()

@@ -48,7 +48,7 @@ public final class AuthorNameFetcher {
   private final Timer timer;
 
   /** The name hash that each peer had when it was last asked for all missing names. */
-  private final Map<ChannelPeer, Long> askedHashes = new HashMap<>(0);
+  private final Map<ChannelPeer, Long> requestedHashes = new HashMap<>(0);
 
   private int scannedHeadCount = -1;
   private int scannedNameCount;
@@ -79,7 +79,7 @@ public final class AuthorNameFetcher {
   public void onHeads(List<FeedPosition> heads) {
     if (heads.stream().anyMatch(head -> !store.containsName(head.author()))) {
       hasUnnamedOffers = true;
-      askedHashes.clear();
+      requestedHashes.clear();
       updateNames();
     }
   }
@@ -139,7 +139,7 @@ public final class AuthorNameFetcher {
       }
     }
     if (scannedHeadCount != previousHeadCount) {
-      askedHashes.clear();
+      requestedHashes.clear();
     }
     channel.setNameHash(hash);
     return hash;
@@ -156,12 +156,12 @@ public final class AuthorNameFetcher {
 
   private boolean isSource(ChannelPeer peer) {
     return hasOtherNames(peer)
-        && askedHashes.getOrDefault(peer, 0L) != getNameHash(peer)
+        && requestedHashes.getOrDefault(peer, 0L) != getNameHash(peer)
         && !peer.getLink().getNeighbor().isSuspected();
   }
 
   private void startFetch() {
-    askedHashes.keySet().removeIf(peer -> !peer.isOpen());
+    requestedHashes.keySet().removeIf(peer -> !peer.isOpen());
     List<ChannelPeer> sources = new ArrayList<>(channel.getPeers());
     sources.removeIf(peer -> !isSource(peer));
     if (sources.stream().anyMatch(ChannelPeer::isCaughtUp) && failureCount == 0) {
@@ -173,7 +173,7 @@ public final class AuthorNameFetcher {
       return;
     }
     ChannelPeer peer = sources.get(context.getRandom().nextInt(sources.size()));
-    askedHashes.put(peer, getNameHash(peer));
+    requestedHashes.put(peer, getNameHash(peer));
     Set<MemberId> authors = new LinkedHashSet<>();
     offeredHeads.get().forEach(head -> authors.add(head.author()));
     authors.removeIf(store::containsName);
@@ -198,7 +198,7 @@ public final class AuthorNameFetcher {
           if (isAnswered && peer.isOpen()) {
             requestNames(peer, authors, remaining);
           } else {
-            askedHashes.remove(peer);
+            requestedHashes.remove(peer);
             finishFetch(FAILURE_BACKOFF.getDelayMillis(failureCount++, context.getRandom()));
           }
         });

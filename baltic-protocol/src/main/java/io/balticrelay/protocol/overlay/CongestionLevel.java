@@ -5,6 +5,6 @@ public enum CongestionLevel {
   NORMAL,
   /** Packets have queued for seconds: the device takes on no optional work. */
   CONGESTED,
-  /** The queue has persisted although the device took on no work: it gives up what it has. */
+  /** The queue has persisted although the device took on no work: it sheds its current work. */
   OVERLOADED
 }

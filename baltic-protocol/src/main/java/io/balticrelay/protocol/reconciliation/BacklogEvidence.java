@@ -113,7 +113,7 @@ final class BacklogEvidence {
   }
 
   /** Like {@link #hasMissingMessage}, without those that {@code since} may turn out to exclude. */
-  boolean hasOwedMessage() {
+  boolean hasRequiredMessage() {
     return hasMissingPosition() || dependencies.hasMissingMessage(true);
   }
 

@@ -1,9 +1,9 @@
 package io.balticrelay.protocol.reconciliation;
 
-import io.balticrelay.protocol.collection.BoundedCollections;
 import io.balticrelay.protocol.channel.Channel;
 import io.balticrelay.protocol.channel.ChannelPeer;
 import io.balticrelay.protocol.channel.SyncState;
+import io.balticrelay.protocol.collection.BoundedCollections;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.Credential;
 import io.balticrelay.protocol.identity.MemberId;

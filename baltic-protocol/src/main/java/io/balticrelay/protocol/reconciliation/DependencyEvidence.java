@@ -20,8 +20,8 @@ import java.util.function.BiPredicate;
 
 /**
  * The missing messages that their author's headers in other channels name as saved. They are
- * evidence of a backlog even if no holder is linked. Only the author vouches for them, so its
- * release or its revocation ends that.
+ * evidence of a backlog even if no holder is linked. Only the author attests them, so its release
+ * or its revocation ends that.
  */
 final class DependencyEvidence {
   private static final String STATE_KEY = "dependency-evidence";
@@ -180,13 +180,14 @@ final class DependencyEvidence {
         .withTimestamp(Math.max(left.timestampMillis(), right.timestampMillis()));
   }
 
-  /** With {@code isOwedOnly}, omits the messages that {@code since} may turn out to exclude. */
-  boolean hasMissingMessage(boolean isOwedOnly) {
+  /** With {@code isRequiredOnly}, omits the messages that {@code since} may turn out to exclude. */
+  boolean hasMissingMessage(boolean isRequiredOnly) {
     return !dependencies.isEmpty()
         && channel.getRole() == Channel.Role.FOLLOWER
         && dependencies.entrySet().stream()
             .filter(
-                entry -> !(isOwedOnly && bounds.isBeforeStart(entry.getValue().timestampMillis())))
+                entry ->
+                    !(isRequiredOnly && bounds.isBeforeStart(entry.getValue().timestampMillis())))
             .anyMatch(entry -> isMissing(entry.getKey().author, entry.getValue()));
   }
 

@@ -23,7 +23,7 @@ import java.util.function.Predicate;
  * FETCHING   each barrier head is stored or no longer offered       SYNCING
  * SYNCING    the store has synced                                   CURRENT
  * CURRENT    a new barrier each second; one is overdue              COMPARING
- * any        resume, no responsive peer, or more history is owed    COMPARING
+ * any        resume, no responsive peer, or more history is required    COMPARING
  * </pre>
  *
  * Invariant: in CURRENT, the barrier of the last FETCHING phase is durable and no {@link
@@ -148,13 +148,13 @@ final class SyncStateMachine {
 
     if (incoming.origin() == IncomingRange.Origin.CATCH_UP
         && incoming.sender().isExpectingBacklog()
-        && (isLastinglyBehind(incoming.sender()) || !isRecent(incoming))) {
+        && (isPersistentlyBehind(incoming.sender()) || !isRecent(incoming))) {
       seedDeadlineMillis = UNSET;
     }
   }
 
   /** A member that trails a busy channel is behind for moments, with evidence of live messages. */
-  private boolean isLastinglyBehind(ChannelPeer peer) {
+  private boolean isPersistentlyBehind(ChannelPeer peer) {
     return peer.getSyncState() == SyncState.BEHIND
         && context.getTimeMillis() - peer.getStateStartMillis() >= MAX_LAG_MILLIS;
   }
@@ -262,17 +262,17 @@ final class SyncStateMachine {
           && channel.countPeers(peer -> isBusySource(peer) && reportsUnknownMessages(peer)) == 0;
     }
     boolean hasBusySource = channel.countPeers(this::isBusySource) > 0;
-    boolean isAlone = channel.getPeers().isEmpty();
+    boolean hasNoPeer = channel.getPeers().isEmpty();
     boolean isTimedOut = nowMillis >= seedDeadlineMillis;
     if (isTimedOut
         && !hasBusySource
-        && (isAlone || channel.countPeers(ChannelPeer::isCompared) > 0)) {
+        && (hasNoPeer || channel.countPeers(ChannelPeer::isCompared) > 0)) {
       return true;
     }
     if (isTimedOut
         || lostCount > 0
         || channel.countPeers(missingFeeds::isPenalized) > 0
-        || (isAlone && context.getOverlay().hasUnlinkedCarrier(channel.getId()))) {
+        || (hasNoPeer && context.getOverlay().hasUnlinkedCarrier(channel.getId()))) {
       context.getOverlay().requestLink(channel.getId());
       return false;
     }
@@ -329,8 +329,8 @@ final class SyncStateMachine {
     SyncState state = phase == Phase.CURRENT ? SyncState.CURRENT : SyncState.UNKNOWN;
     boolean hasEvidence = hasEvidence();
     if (hasEvidence) {
-      boolean isOwed = channel.isOwnFeedIncomplete() || evidence.hasOwedMessage();
-      state = isOwed ? SyncState.BEHIND : SyncState.UNKNOWN;
+      boolean isRequired = channel.isOwnFeedIncomplete() || evidence.hasRequiredMessage();
+      state = isRequired ? SyncState.BEHIND : SyncState.UNKNOWN;
     }
     channel.setHasBacklog(
         hasEvidence

@@ -1,7 +1,7 @@
 package io.balticrelay.protocol.reconciliation;
 
-import io.balticrelay.protocol.collection.BoundedCollections;
 import io.balticrelay.protocol.channel.ChannelPeer;
+import io.balticrelay.protocol.collection.BoundedCollections;
 import io.balticrelay.protocol.message.FeedPosition;
 import io.balticrelay.protocol.message.MessageRange;
 import java.util.LinkedHashMap;

@@ -21,8 +21,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Compares a carried channel with the neighbors that hold a log of it without carrying it. Each is
- * a peer until this log has everything that it has and is owed. That visit is repeated if it was
- * interrupted, after damage, when more history is owed, and when the archive needs a new statement.
+ * a peer until this log has everything required that it has. That visit is repeated if it was
+ * interrupted, after damage, when more history is required, and when the archive needs a new
+ * statement.
  */
 final class ArchiveClient {
   /** A holder ignores a request if it cannot open the log, or has pruned all of it. */
@@ -128,16 +129,17 @@ final class ArchiveClient {
       revisitLinkedArchives();
     }
     if (isPolicy || statement.isPrivate()) {
-      forgetVisits(null);
+      clearVisits(null);
     }
   }
 
   /**
-   * Reports that the log may lack messages which it has had, or was not owed, at earlier visits.
+   * Reports that the log may lack messages which it has had, or was not required, at earlier
+   * visits.
    */
   void revisitAllArchives() {
     revisitLinkedArchives();
-    forgetVisits(null);
+    clearVisits(null);
     if (!archives.isEmpty()) {
       comparisonDeadlineMillis = context.getTimeMillis() + COMPARISON_TIMEOUT_MILLIS;
     }
@@ -153,9 +155,9 @@ final class ArchiveClient {
     }
   }
 
-  private void forgetVisits(@Nullable MemberId holder) {
+  private void clearVisits(@Nullable MemberId holder) {
     for (ChannelId scope : HolderScopes.listScopes(channel.getId())) {
-      context.getOverlay().forgetArchiveVisits(scope, holder);
+      context.getOverlay().clearArchiveVisits(scope, holder);
     }
   }
 
@@ -163,7 +165,7 @@ final class ArchiveClient {
   void removeLink(Link link) {
     boolean isCarrier = link.getNeighbor().getDescriptor().carriesChannel(channel.getId());
     if (!visitedArchives.remove(link) && !(isCarrier && channel.isCaughtUp())) {
-      forgetVisits(link.getId());
+      clearVisits(link.getId());
     }
     attempts.remove(link);
     archives.remove(link);

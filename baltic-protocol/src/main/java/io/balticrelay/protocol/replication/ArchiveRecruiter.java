@@ -32,7 +32,8 @@ final class ArchiveRecruiter {
         .anyMatch(link -> link.getNeighbor().getDescriptor().carriesChannel(channel))) {
       return; // The directory has missed the carriers' registrations, as it can under overload.
     }
-    Request request = new Request(archiveHash, RetentionPolicy.findPeriodMillis(new StatementSet(channel, context)));
+    RetentionPolicy policy = RetentionPolicy.findPolicy(new StatementSet(channel, context));
+    Request request = new Request(archiveHash, policy == null ? 0 : policy.getPeriodMillis());
     RecruitFrame frame =
         new RecruitFrame(channel, logBytes, RecruitFrame.Kind.ARCHIVE, archiveHash, 0);
     for (Link link : context.getLinks()) {

@@ -9,8 +9,8 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 
 /**
- * The side branches for which merging posts in a feed's owed history wait. An excluded floor covers
- * only its own chain, so it does not stand in for them.
+ * The side branches for which merging posts in a feed's required history wait. An excluded floor
+ * covers only its own chain, so it does not stand in for them.
  */
 final class AwaitedBranches {
   private final Channel channel;
@@ -30,11 +30,11 @@ final class AwaitedBranches {
    */
   boolean awaitBranch(MemberId author, Dependency dependency) {
     BranchHead head = new BranchHead(author, dependency);
-    boolean isOwed = isOwed(head);
-    if (isOwed && awaited.add(head)) {
+    boolean isRequired = isRequired(head);
+    if (isRequired && awaited.add(head)) {
       changeListener.run();
     }
-    return isOwed;
+    return isRequired;
   }
 
   boolean isAwaited(MemberId author, Dependency dependency) {
@@ -49,18 +49,18 @@ final class AwaitedBranches {
     awaited.forEach(head -> action.accept(head.author(), head.dependency()));
   }
 
-  void forgetBranches() {
+  void clearBranches() {
     forgotten.addAll(awaited);
     removeResolvedBranches();
   }
 
   void removeResolvedBranches() {
-    if (awaited.removeIf(head -> !isOwed(head))) {
+    if (awaited.removeIf(head -> !isRequired(head))) {
       changeListener.run();
     }
   }
 
-  private boolean isOwed(BranchHead head) {
+  private boolean isRequired(BranchHead head) {
     Dependency dependency = head.dependency();
     return dependency.timestampMillis() >= channel.getSinceMillis()
         && !forgotten.contains(head)

@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>which floors a feed may get, and the limits of the poll that {@link FloorNegotiator} runs;
- *   <li>below which of the log's floors history is owed, and from where it is fetched;
+ *   <li>below which of the log's floors history is required, and from where it is fetched;
  *   <li>whether a range at or below a floor may be appended.
  * </ul>
  */
@@ -71,13 +71,13 @@ public final class FeedBounds {
   /** The authors of whom the log has lost a message below an excluded floor. */
   private final Set<MemberId> damagedAuthors = new HashSet<>();
 
-  /** Where to start fetching each owed head that is not above the log's floors. */
+  /** Where to start fetching each required head that is not above the log's floors. */
   private final Map<FeedPosition, Start> starts = new HashMap<>();
 
   /** A snapshot, which may still have floors that appends have closed or pruning has raised. */
   private List<FeedFloor> openFloors = List.of();
 
-  private final List<FeedFloor> owedFloors = new ArrayList<>();
+  private final List<FeedFloor> requiredFloors = new ArrayList<>();
 
   /** The role for which the snapshot was taken, or null if it is out of date. */
   private Channel.@Nullable Role snapshotRole;
@@ -203,7 +203,7 @@ public final class FeedBounds {
    * Returns whether the device must fetch the message at {@code floor}. What an application has
    * excluded is fetched only if the author finds no other holder, and is then hidden.
    */
-  boolean isOwed(FeedFloor floor) {
+  boolean isRequired(FeedFloor floor) {
     Entry entry = entries.findEntry(floor);
     return !isPruned(floor)
         && !isExcludedBySince(floor.credential().getMemberId(), floor.timestampMillis())
@@ -213,7 +213,9 @@ public final class FeedBounds {
                 && (!hasSuccessor(floor) || isLastResort(floor.credential().getMemberId()))));
   }
 
-  /** Records a refused acknowledgement. Returns true if that makes the author's history owed. */
+  /**
+   * Records a refused acknowledgement. Returns true if that makes the author's history required.
+   */
   boolean recordRefusal(FeedPosition position) {
     MemberId author = position.author();
     if (channel.getRole() == Channel.Role.ARCHIVE || channel.isLimited() || isLastResort(author)) {
@@ -246,7 +248,7 @@ public final class FeedBounds {
 
   /**
    * Returns whether only a repair or an author's need of a holder makes the history below {@code
-   * floor} owed.
+   * floor} required.
    */
   boolean isHidden(FeedFloor floor) {
     Entry entry = entries.findEntry(floor);
@@ -259,8 +261,8 @@ public final class FeedBounds {
   }
 
   /**
-   * Makes the history owed below each excluded floor that follows a lost message, because no peer's
-   * head leads to that message. Returns whether it has found a further author.
+   * Makes the history required below each excluded floor that follows a lost message, because no
+   * peer's head leads to that message. Returns whether it has found a further author.
    *
    * @throws StoreException if a read fails
    */
@@ -275,7 +277,7 @@ public final class FeedBounds {
     return damagedAuthors.size() > previousCount;
   }
 
-  /** Lets {@code since} apply again to each author whose owed history has been fetched. */
+  /** Lets {@code since} apply again to each author whose required history has been fetched. */
   void removeCompletedAuthors() {
     context.tryStoreOperation(
         () -> {
@@ -317,12 +319,12 @@ public final class FeedBounds {
   }
 
   /**
-   * Returns whether an owed floor without a successor is below {@code position}, and no lowered
+   * Returns whether a required floor without a successor is below {@code position}, and no lowered
    * {@code since} is the reason. A successor must then wait for its history.
    */
-  boolean isAboveOwedFloor(FeedPosition position) {
+  boolean isAboveRequiredFloor(FeedPosition position) {
     refreshSnapshot();
-    for (FeedFloor floor : owedFloors) {
+    for (FeedFloor floor : requiredFloors) {
       if (floor.credential().getMemberId().equals(position.author())
           && floor.sequence() < position.sequence()) {
         Entry entry = entries.findEntry(floor);
@@ -338,11 +340,12 @@ public final class FeedBounds {
   }
 
   /**
-   * Returns whether history below {@code floor} is owed, or may be after a lowered {@code since}.
+   * Returns whether history below {@code floor} is required, or may be after a lowered {@code
+   * since}.
    */
-  boolean mayBeOwed(FeedFloor floor) {
+  boolean mayBeRequired(FeedFloor floor) {
     Entry entry = entries.findEntry(floor);
-    return isOwed(floor)
+    return isRequired(floor)
         || (!isPruned(floor)
             && channel.getRole() == Channel.Role.FOLLOWER
             && entry != null
@@ -357,7 +360,7 @@ public final class FeedBounds {
       return !channel.isCache()
           && (isNewWitness || (proof.isPeriodExtended() && !proof.hasEnded(floor.clock())));
     }
-    return mayBeOwed(floor)
+    return mayBeRequired(floor)
         || (channel.getRole() == Channel.Role.FOLLOWER
             && (isNewWitness || entries.findEntry(floor) == null));
   }
@@ -378,31 +381,32 @@ public final class FeedBounds {
         .anyMatch(floor -> !isPruned(floor) && !log.contains(floor.getPosition()));
   }
 
-  /** Returns whether a signed message in the log shows that owed ones are missing. */
+  /** Returns whether a signed message in the log shows that required ones are missing. */
   boolean isBackfillRequired() {
     refreshSnapshot();
-    for (int index = owedFloors.size() - 1; index >= 0; index--) {
-      FeedFloor floor = owedFloors.get(index);
+    for (int index = requiredFloors.size() - 1; index >= 0; index--) {
+      FeedFloor floor = requiredFloors.get(index);
       if (hasSuccessor(floor)) {
         if (findFloor(floor.getPosition()) != null) {
           return true;
         }
-        owedFloors.remove(index);
+        requiredFloors.remove(index);
       }
     }
     return false;
   }
 
   /**
-   * Ends the wait for the owed history. Polls go on, so a holder that returns still supplies it.
+   * Ends the wait for the required history. Polls go on, so a holder that returns still supplies
+   * it.
    */
   void clearRequiredBackfill() {
     refreshSnapshot();
-    new ArrayList<>(owedFloors).forEach(floor -> forgetFloor(floor.getPosition()));
+    new ArrayList<>(requiredFloors).forEach(floor -> forgetFloor(floor.getPosition()));
   }
 
   /**
-   * Keeps the owed floor at {@code position} from counting as evidence.
+   * Keeps the required floor at {@code position} from counting as evidence.
    *
    * @throws StoreException if the write fails
    */
@@ -430,7 +434,7 @@ public final class FeedBounds {
     long startMillis = sinceMillis;
     if (channel.getRole() != Channel.Role.FOLLOWER) {
       for (FeedFloor floor : getOpenFloors()) {
-        if (!isPruned(floor) && !isOwed(floor)) {
+        if (!isPruned(floor) && !isRequired(floor)) {
           startMillis = Math.max(startMillis, floor.timestampMillis() + 1);
         }
       }
@@ -484,12 +488,12 @@ public final class FeedBounds {
     if (snapshotRole != channel.getRole()
         && context.tryStoreOperation(() -> openFloors = log.getOpenFloors())) {
       snapshotRole = channel.getRole();
-      owedFloors.clear();
+      requiredFloors.clear();
       for (FeedFloor floor : openFloors) {
-        if (isOwed(floor)
+        if (isRequired(floor)
             && !(channel.getRole() == Channel.Role.FOLLOWER && isHidden(floor))
             && !entries.isForgotten(floor)) {
-          owedFloors.add(floor);
+          requiredFloors.add(floor);
         }
       }
     }
@@ -517,7 +521,7 @@ public final class FeedBounds {
     return channel.isCache()
             && channel.getMaxBytes() > 0
             && !position.author().equals(context.getSelf())
-            && (floor == null || mayBeOwed(floor))
+            && (floor == null || mayBeRequired(floor))
             && log.countBranches(position.author()) < MAX_BUDGET_BRANCH_COUNT
         ? channel.getMaxBytes() / 2
         : 0;
@@ -637,7 +641,7 @@ public final class FeedBounds {
   }
 
   /**
-   * Returns whether {@code range} reaches the owed floor {@code head}, and the log lacks its
+   * Returns whether {@code range} reaches the required floor {@code head}, and the log lacks its
    * predecessor. The log reports such a range as a duplicate.
    */
   public boolean isDetachedHistory(MessageRange range, FeedPosition head) {
@@ -701,7 +705,7 @@ public final class FeedBounds {
 
   /**
    * Returns whether {@code range} is history below an excluded floor, and {@code dependency} is
-   * owed too.
+   * required too.
    */
   private boolean isCoveredBranchExpected(
       MessageRange range, Dependency dependency, List<FeedFloor> floors, Offers offers) {

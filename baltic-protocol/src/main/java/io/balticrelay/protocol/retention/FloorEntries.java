@@ -31,7 +31,7 @@ final class FloorEntries {
   private final StateStore state;
   private final Map<FeedPosition, Entry> entries = new HashMap<>();
 
-  /** The owed floors that an operator has told the device not to wait for. */
+  /** The required floors that an operator has told the device not to wait for. */
   private final Set<String> forgottenKeys;
 
   /**

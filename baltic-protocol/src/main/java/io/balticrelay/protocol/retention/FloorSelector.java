@@ -299,7 +299,7 @@ final class FloorSelector {
       FeedFloor floor, FloorQuery query, FloorPoll.Vote vote, @Nullable MemberId soleWitness) {
     FeedPosition position = floor.getPosition();
     boolean isCovered = vote.getSequence() >= floor.sequence();
-    boolean mayBeOwed = bounds.mayBeOwed(floor);
+    boolean mayBeRequired = bounds.mayBeRequired(floor);
     MemberId witness =
         vote.peer().getId().equals(bounds.getSoleWitness(floor)) ? soleWitness : null;
     FeedFloor pruned = floor.withReason(FeedFloor.Reason.PRUNED);
@@ -311,31 +311,32 @@ final class FloorSelector {
         putFloor(excluded, true, isCovered ? query.sinceMillis : 0, null);
         return isCovered;
       }
-    } else if (isCovered && vote.isPruned() && (mayBeOwed || soleWitness == null)) {
+    } else if (isCovered && vote.isPruned() && (mayBeRequired || soleWitness == null)) {
       if (!offerMillisByFloor.containsKey(position)) {
         bounds.removeStart(position);
         putFloor(pruned, true, 0, soleWitness);
       }
     } else if (isCovered
-        || (!mayBeOwed && bounds.isExcludedBySince(position.author(), vote.timestampMillis()))) {
+        || (!mayBeRequired
+            && bounds.isExcludedBySince(position.author(), vote.timestampMillis()))) {
       // A holder that received old messages late votes lower. They would follow newer ones.
       bounds.putFloor(
           excluded,
           false,
           false,
           bounds.getSinceMillis(position.author()),
-          mayBeOwed ? soleWitness : witness);
-      if (bounds.isOwed(excluded)) {
+          mayBeRequired ? soleWitness : witness);
+      if (bounds.isRequired(excluded)) {
         // The voter has a lower bound on the timestamps than the floor.
         bounds.forgetFloor(position);
       }
     } else {
-      return !mayBeOwed && channel.getRole() != Channel.Role.FOLLOWER;
+      return !mayBeRequired && channel.getRole() != Channel.Role.FOLLOWER;
     }
     return true;
   }
 
-  /** Returns whether a holder of the message at {@code floor} shows that it is not owed. */
+  /** Returns whether a holder of the message at {@code floor} shows that it is not required. */
   private boolean isShownEnded(FeedFloor floor, FloorPoll.Vote vote) {
     boolean isConfirmed = bounds.getSoleWitness(floor) == null;
     return vote.isHeld()

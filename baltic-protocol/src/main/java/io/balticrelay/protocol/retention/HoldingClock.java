@@ -36,7 +36,7 @@ final class HoldingClock {
   private final StoredValue storedUptime;
   private final StoredValue storedConfirmation;
   private long uptimeOffsetMillis;
-  private final Set<Link> askedLinks = new HashSet<>();
+  private final Set<Link> queriedLinks = new HashSet<>();
 
   /** Each answering neighbor's wall time, less this device's monotonic time. */
   private final List<Long> witnessOffsetsMillis = new ArrayList<>();
@@ -106,7 +106,7 @@ final class HoldingClock {
 
   /** Returns the number of neighbors of the last {@link #askNeighbors}. */
   int countAskedNeighbors() {
-    return askedLinks.size() + witnessOffsetsMillis.size();
+    return queriedLinks.size() + witnessOffsetsMillis.size();
   }
 
   /** Returns the current reading. It reads no disk and sends nothing. */
@@ -166,12 +166,12 @@ final class HoldingClock {
 
   /** Asks some neighbors for their clocks, for the next {@link #confirmTime}. */
   void askNeighbors() {
-    askedLinks.clear();
+    queriedLinks.clear();
     witnessOffsetsMillis.clear();
     witnessStepsMillis.clear();
     for (Link link : context.getLinks()) {
-      if (askedLinks.size() < MAX_WITNESS_COUNT && !link.isLiveLaneFull()) {
-        askedLinks.add(link);
+      if (queriedLinks.size() < MAX_WITNESS_COUNT && !link.isLiveLaneFull()) {
+        queriedLinks.add(link);
         link.sendFrame(new ClockFrame(true, 0));
       }
     }
@@ -179,7 +179,7 @@ final class HoldingClock {
 
   void onClock(Link link, ClockFrame frame) {
     if (!frame.isRequest()) {
-      if (askedLinks.remove(link)) {
+      if (queriedLinks.remove(link)) {
         witnessOffsetsMillis.add(frame.wallTimeMillis() - context.getTimeMillis());
         witnessStepsMillis.add(ClockSteps.selectSizes(frame.steps(), previousWallTimeMillis));
       }
@@ -194,7 +194,7 @@ final class HoldingClock {
    */
   void confirmTime() {
     detectStep();
-    askedLinks.clear();
+    queriedLinks.clear();
     if (isWallClockWitnessed()) {
       long wallLeadMillis = getWallTimeMillis() - getUptimeMillis();
       if (!isConfirmed && hasOrigin && !isSharedStepWitnessed()) {

@@ -108,7 +108,7 @@ public final class HoldingTimes {
         }
       }
     } catch (StoreException expected) {
-      // The store has reported it, and the age of every message is in doubt.
+      // The store has reported it, and the age of every message is unknown.
     }
     return 0;
   }

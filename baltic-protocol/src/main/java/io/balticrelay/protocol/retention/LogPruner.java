@@ -232,7 +232,8 @@ public final class LogPruner {
   }
 
   private long getPeriodMillis(ChannelId channel) {
-    return RetentionPolicy.findPeriodMillis(new StatementSet(channel, context));
+    RetentionPolicy policy = RetentionPolicy.findPolicy(new StatementSet(channel, context));
+    return policy == null ? 0 : policy.getPeriodMillis();
   }
 
   private void pruneOpenLog(ChannelId channel) {

@@ -38,12 +38,6 @@ public record RetentionPolicy(long version, int dayCount) {
     return statement == null ? null : fromStatement(statement);
   }
 
-  /** Returns the period of the policy in {@code statements}, or 0 without a policy. */
-  public static long findPeriodMillis(StatementSet statements) {
-    RetentionPolicy policy = findPolicy(statements);
-    return policy == null ? 0 : policy.getPeriodMillis();
-  }
-
   /** Returns the statement of the policy in {@code statements}, or null. */
   public static @Nullable Statement findStatement(StatementSet statements) {
     return statements.getStatements(KIND).stream()

@@ -52,7 +52,7 @@ final class MappingLifetime {
     if (!hosts.containsAll(mappedHosts) || !mappedHosts.containsAll(hosts)) {
       mappedHosts = hosts;
       startStep(0);
-      budget.forgetMeasurements();
+      budget.resetMeasurements();
     }
     if (stepIndex == IDLE_MILLIS.length || self.getTimeMillis() < nextTestMillis) {
       return;

@@ -194,7 +194,7 @@ public final class NatDiscovery implements SessionTable.Listener {
     for (Session session : reportsBySession.keySet()) {
       if (session.isAlive() && !session.isOnLan()) {
         Candidate path = session.getConnection().getPath();
-        // Until the peer has been heard, the path may be an assumption.
+        // Until a packet of the peer has arrived, the path may be an assumption.
         PeerDescriptor peer = session.getHello() == null ? null : session.getDescriptor();
         hasTcp |= path.isTcp();
         hasUdp |= !path.isTcp() && path.kind() != Candidate.Kind.TUNNEL;

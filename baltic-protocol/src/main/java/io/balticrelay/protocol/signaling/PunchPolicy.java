@@ -11,5 +11,5 @@ public interface PunchPolicy {
   long getDelayMillis(PeerDescriptor peer);
 
   /** Returns whether {@code peer} is a fast source, and the catch-up has a direct one already. */
-  boolean isSpareSource(PeerDescriptor peer);
+  boolean isRedundantSource(PeerDescriptor peer);
 }

@@ -75,9 +75,9 @@ public final class SendScheduler {
   private final Map<ChannelPeer, PeerQueue> queues = new LinkedHashMap<>();
   private final Set<Link> shedLinks = new LinkedHashSet<>();
 
-  // When each bucket will have paid for the bytes that it has admitted.
-  private double treePaidMillis;
-  private double repairPaidMillis;
+  // When each bucket will have drained the bytes that it has admitted.
+  private double treeDrainedMillis;
+  private double repairDrainedMillis;
 
   private boolean isWaitingForCredit;
   private double load;
@@ -206,7 +206,7 @@ public final class SendScheduler {
   public int getRepairDelayMillis(ChannelPeer peer) {
     return peer.isEager() || !usesUplink(peer)
         ? 0
-        : (int) Math.max(0, repairPaidMillis - BURST_MILLIS - (double) context.getTimeMillis());
+        : (int) Math.max(0, repairDrainedMillis - BURST_MILLIS - (double) context.getTimeMillis());
   }
 
   /** Charges a repair of {@code byteCount} bytes that has been sent to {@code peer}. */
@@ -221,7 +221,7 @@ public final class SendScheduler {
                   INITIAL_REPAIR_BYTES_PER_SECOND,
                   PROBE_GAIN * (double) uplink.sendBytesPerSecond())
               : Math.max(getRate(MIN_SHARE), getSpareRate());
-      repairPaidMillis = addDebt(repairPaidMillis, byteCount, rate);
+      repairDrainedMillis = addDebt(repairDrainedMillis, byteCount, rate);
     }
   }
 
@@ -320,7 +320,7 @@ public final class SendScheduler {
 
   private void chargeTree(ChannelPeer peer, int byteCount) {
     if (getUplink().capacityBytesPerSecond() > 0 && usesUplink(peer)) {
-      treePaidMillis = addDebt(treePaidMillis, byteCount, getRate(PROBE_GAIN));
+      treeDrainedMillis = addDebt(treeDrainedMillis, byteCount, getRate(PROBE_GAIN));
     }
   }
 
@@ -333,7 +333,8 @@ public final class SendScheduler {
   }
 
   private boolean hasCredit(ChannelPeer peer) {
-    return treePaidMillis < (double) (context.getTimeMillis() + BURST_MILLIS) || !usesUplink(peer);
+    return treeDrainedMillis < (double) (context.getTimeMillis() + BURST_MILLIS)
+        || !usesUplink(peer);
   }
 
   private static boolean usesUplink(ChannelPeer peer) {

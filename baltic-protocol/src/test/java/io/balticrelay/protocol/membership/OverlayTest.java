@@ -192,7 +192,8 @@ class OverlayTest {
     contact.isRunning = false;
     List<TestMember> crew = network.addMembers(2, SYMMETRIC, PHONE, "alpha");
     Membership inviter = crew.get(0).membership;
-    inviter.completeInvite(crew.get(1).membership.acceptInvite(inviter.createInvite()), failure -> {});
+    inviter.completeInvite(
+        crew.get(1).membership.acceptInvite(inviter.createInvite()), failure -> {});
     network.runFor(10_000);
     assertThat(countComponents(crew)).isEqualTo(2);
     contact.start();

@@ -214,7 +214,8 @@ class TicketTest {
         .extracting(Membership.LinkStatus::broker)
         .containsExactly("invite");
     assertThatThrownBy(() -> invitee.acceptInvite(offer)).hasMessageContaining("used already");
-    assertThatThrownBy(() -> inviter.completeInvite(answer, failure -> {})).hasMessageContaining("no open offer");
+    assertThatThrownBy(() -> inviter.completeInvite(answer, failure -> {}))
+        .hasMessageContaining("no open offer");
     assertThatThrownBy(() -> invitee.acceptInvite(offer.substring(0, 30)))
         .hasMessageContaining("malformed");
   }

@@ -392,7 +392,7 @@ class FloorReasonTest extends RetentionFleet {
   }
 
   @Test
-  void appendsNoLivePostBeforeHistoryThatHolderHasShownToBeOwed() {
+  void appendsNoLivePostBeforeHistoryThatHolderHasShownToBeRequired() {
     setRetention(1, 7);
     List<Long> postIds = postMessages(3);
     author.disconnect();

@@ -40,7 +40,8 @@ final class LinkedPair {
       endpoint.node.getMembership().connect();
     }
     Membership offerer = remote.node.getMembership();
-    offerer.completeInvite(local.node.getMembership().acceptInvite(offerer.createInvite()), failure -> {});
+    offerer.completeInvite(
+        local.node.getMembership().acceptInvite(offerer.createInvite()), failure -> {});
     for (Endpoint endpoint : List.of(local, remote)) {
       endpoint.listener.onConnected(endpoint.link);
       endpoint

@@ -92,7 +92,9 @@ class PeerInputFuzzTest {
     Membership membership = pair.local.node.getMembership();
     membership.createInvite();
     String encoded = Base64.getUrlEncoder().encodeToString(input);
-    List<Consumer<String>> parsers = List.of(membership::acceptInvite, membership::completeInvite);
+    List<Consumer<String>> parsers =
+        List.of(
+            membership::acceptInvite, answer -> membership.completeInvite(answer, failure -> {}));
     for (String text :
         List.of(
             new String(input, StandardCharsets.UTF_8),

@@ -46,7 +46,9 @@ class ReplicaQuotaFairnessTest {
     recruiter.service.followChannel(OTHER_CHANNEL);
     fleet.linkDevices(recruiter, phone);
     // The frame understates the size of the history.
-    recruiter.findLink(phone).sendFrame(new RecruitFrame(OTHER_CHANNEL, 0, RecruitFrame.Kind.AVAILABILITY));
+    recruiter
+        .findLink(phone)
+        .sendFrame(new RecruitFrame(OTHER_CHANNEL, 0, RecruitFrame.Kind.AVAILABILITY));
     fleet.advanceTime(120_000);
     recruiter.disconnect();
 

@@ -205,7 +205,9 @@ class ReplicaTest {
     FakeDevice replica = fleet.addDevice(DeviceClass.LAPTOP);
     fleet.linkDevices(author, replica);
     fleet.advanceTime(2_000);
-    author.findLink(replica).sendFrame(new RecruitFrame(CHANNEL, 2_000, RecruitFrame.Kind.AVAILABILITY));
+    author
+        .findLink(replica)
+        .sendFrame(new RecruitFrame(CHANNEL, 2_000, RecruitFrame.Kind.AVAILABILITY));
     fleet.advanceTime(powerLossMillis);
     author.disconnect();
 
@@ -223,7 +225,10 @@ class ReplicaTest {
     FakeDevice bystander = fleet.addDevice(DeviceClass.PHONE);
     fleet.linkDevices(author, bystander);
 
-    author.links.get(0).sendFrame(new RecruitFrame(CHANNEL, 1L << 30, RecruitFrame.Kind.AVAILABILITY));
+    author
+        .links
+        .get(0)
+        .sendFrame(new RecruitFrame(CHANNEL, 1L << 30, RecruitFrame.Kind.AVAILABILITY));
     fleet.advanceTime(100);
 
     assertThat(bystander.getDescriptor().channels()).isEmpty();
@@ -260,7 +265,10 @@ class ReplicaTest {
     FakeFleet.storeRanges(List.of(author), fleet.createFeed(1, 10));
     fleet.linkToAll(bystander, List.of(faulty, author));
     for (int index = 0; index < 2_000; index++) {
-      faulty.links.get(0).sendFrame(new RecruitFrame(new ChannelId(index), 0, RecruitFrame.Kind.AVAILABILITY));
+      faulty
+          .links
+          .get(0)
+          .sendFrame(new RecruitFrame(new ChannelId(index), 0, RecruitFrame.Kind.AVAILABILITY));
     }
     fleet.advanceTime(2_000);
     assertThat(bystander.getDescriptor().channels()).hasSize(16);

@@ -29,7 +29,7 @@ class SyncStateInvariantTest {
   private FakeDevice faultyPeer;
 
   /** The heads that the holders had when the phone last linked to one after losing all peers. */
-  private List<FeedPosition> owedHeads = List.of();
+  private List<FeedPosition> requiredHeads = List.of();
 
   private SyncState publishedState;
 
@@ -97,7 +97,7 @@ class SyncStateInvariantTest {
 
   private void linkToHolder(int bulkBytesPerMilli) {
     FakeDevice holder = holders.get(random.nextInt(holders.size()));
-    owedHeads = holder.getLog().getHeads();
+    requiredHeads = holder.getLog().getHeads();
     fleet.linkDevices(phone, holder);
     holder.findLink(phone).bulkBytesPerMilli = bulkBytesPerMilli;
     publishedState = SyncState.UNKNOWN;
@@ -123,9 +123,9 @@ class SyncStateInvariantTest {
 
   private void checkInvariants() {
     SyncState state = phone.getStatus().syncState();
-    boolean hasOwedHeads = owedHeads.stream().allMatch(phone.getLog()::contains);
-    if (state == SyncState.CURRENT && !owedHeads.isEmpty()) {
-      assertThat(hasOwedHeads).as("current without the heads of its first holder").isTrue();
+    boolean hasRequiredHeads = requiredHeads.stream().allMatch(phone.getLog()::contains);
+    if (state == SyncState.CURRENT && !requiredHeads.isEmpty()) {
+      assertThat(hasRequiredHeads).as("current without the heads of its first holder").isTrue();
     }
     if (state == SyncState.CURRENT) {
       assertThat(phone.getStatus().missingCount()).isLessThanOrEqualTo(128);

@@ -155,7 +155,7 @@ public final class WriteAheadLog {
     return replay.listFiles(name -> name.startsWith(namePrefix));
   }
 
-  /** Returns whether the next round may want a copy of an append. Thread-safe. */
+  /** Returns whether the next round may need a copy of an append. Thread-safe. */
   public boolean isActive() {
     return state == State.ACTIVE;
   }

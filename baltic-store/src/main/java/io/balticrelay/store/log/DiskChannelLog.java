@@ -105,7 +105,7 @@ public final class DiskChannelLog implements ChannelLog, Syncable, Closeable {
     initialOffset = log.getDurableEnd().lastOffset();
     importer = new SegmentImporter(context, this);
     budget = new LogBudget(context);
-    log.startUpkeep();
+    log.startMaintenance();
   }
 
   /** Returns the last offset at the opening. Thread-safe. */
@@ -750,7 +750,7 @@ public final class DiskChannelLog implements ChannelLog, Syncable, Closeable {
                   log = recovered;
                   verifiedPositions = new VerifiedPositions();
                   hasRecoveryFailed = false;
-                  recovered.startUpkeep();
+                  recovered.startMaintenance();
                   context.listener().onDamage(channel);
                   context.listener().onDelivery(channel);
                 } else if (!hasRecoveryFailed) {

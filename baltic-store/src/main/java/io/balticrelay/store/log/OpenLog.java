@@ -175,7 +175,7 @@ public final class OpenLog implements Closeable {
    * Schedules the work that the opening has found. The protocol thread may run it at once, so the
    * owner must already use this log.
    */
-  void startUpkeep() {
+  void startMaintenance() {
     if (directory.findArchiveEnd() > directory.getStartPositions().first()) {
       context.committer().scheduleTask(() -> archiver.startIfDue(durableEnd.position()));
     }

@@ -1,16 +1,10 @@
 package io.balticrelay.store.state;
 
-import io.balticrelay.protocol.port.StateStore;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 import io.balticrelay.store.file.Blocks;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.List;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +36,9 @@ final class OutboxValues extends LoggedValues {
   }
 
   @Override
-  void logUpdate(Consumer<WireWriter> encoder) { log.addUpdate(encoder); }
+  void logUpdate(Consumer<WireWriter> encoder) {
+    log.addUpdate(encoder);
+  }
 
   @Override
   Consumer<WireWriter> encodeUpdate(String key, byte @Nullable [] value) {

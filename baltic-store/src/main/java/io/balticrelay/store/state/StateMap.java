@@ -1,7 +1,6 @@
 package io.balticrelay.store.state;
 
 import io.balticrelay.protocol.identity.ChannelId;
-import io.balticrelay.protocol.port.StateStore;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 import io.balticrelay.store.context.StoreContext;
@@ -12,12 +11,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -96,7 +90,9 @@ public final class StateMap extends LoggedValues implements CompactingLog.State,
   }
 
   @Override
-  void logUpdate(Consumer<WireWriter> encoder) { log.appendUpdate(encoder); }
+  void logUpdate(Consumer<WireWriter> encoder) {
+    log.appendUpdate(encoder);
+  }
 
   @Override
   Consumer<WireWriter> encodeUpdate(String key, byte @Nullable [] value) {

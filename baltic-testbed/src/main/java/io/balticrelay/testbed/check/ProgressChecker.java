@@ -5,7 +5,10 @@ import io.balticrelay.testbed.workload.Micros;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Checks what a member owes while it is complete and connected: {@code caughtUp}, and saves. */
+/**
+ * Checks what is required of a member while it is complete and connected: {@code caughtUp}, and
+ * saves.
+ */
 final class ProgressChecker {
   /** An author and three holders. */
   private static final int SAVING_MEMBER_COUNT = 4;

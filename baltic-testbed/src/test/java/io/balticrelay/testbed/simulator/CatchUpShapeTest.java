@@ -68,7 +68,9 @@ class CatchUpShapeTest {
     }
   }
 
-  /** The posts take 72% of the two public uplinks, so duplicates would overload them for good. */
+  /**
+   * The posts take 72% of the two public uplinks, so duplicates would overload them permanently.
+   */
   @Test
   void largePostsReachEveryMemberBehindSymmetricNatInTime() {
     Scenario scenario = new Scenario("large posts", 1, 150);

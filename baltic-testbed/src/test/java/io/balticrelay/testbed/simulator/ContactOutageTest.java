@@ -125,7 +125,7 @@ class ContactOutageTest {
     }
   }
 
-  /** Each return wants direct paths. A full NAT would drop the dials of the next. */
+  /** Each return needs direct paths. A full NAT would drop the dials of the next. */
   @ParameterizedTest
   @ValueSource(ints = {120, 300})
   void returnsAgainAndAgainBehindANatThatKeepsMappingsForMinutes(int mappingSeconds) {

@@ -290,13 +290,13 @@ final class CongestionController {
     refutingCount = Math.max(0, refutingCount - 2);
     if (isRefuted) {
       roundLossCount = 0;
-      forgetPolicer();
+      resetPolicer();
       fairShare.removeLimit();
       enterStartup(Math.max(windowBytes, getPathBytes()));
     }
   }
 
-  private void forgetPolicer() {
+  private void resetPolicer() {
     isRoundPoliced = false;
     policedMicros = LONG_AGO;
   }
@@ -344,7 +344,7 @@ final class CongestionController {
                 roundMinMicros - roundTrip.getMinMicros(),
                 roundTrip.getLatestOutboundQueueMicros()));
     if (losses.endRound(model.getMaxRate())) {
-      forgetPolicer();
+      resetPolicer();
     }
     boolean isAfterStartup = isPipeFull && newest.sentMicros > ignoredUntilMicros;
     fairShare.endRound(
@@ -512,7 +512,7 @@ final class CongestionController {
     } else if (nowMicros - excessStartMicros > EXCESS_DURATION_MICROS) {
       model.limitMaxRate(
           (model.deliveredBytes - excessStartBytes) * 1_000_000 / (nowMicros - excessStartMicros));
-      model.forgetAggregation();
+      model.resetAggregation();
       isPipeFull = true;
       minRoundTripTimeMicros = LONG_AGO;
       hasPathChanged = true;

@@ -143,7 +143,7 @@ final class PathModel {
     extraBytes = Math.max(extraBytes, excessBytes);
   }
 
-  void forgetAggregation() {
+  void resetAggregation() {
     Arrays.fill(roundExtraBytes, 0);
     extraBytes = 0;
   }

@@ -7,7 +7,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
-/** A future that refuses a wait on the protocol thread, which would stop the node for good. */
+/** A future that refuses a wait on the protocol thread, which would stop the node permanently. */
 class GuardedFuture<T> extends CompletableFuture<T> {
   private final EventLoopScheduler scheduler;
 

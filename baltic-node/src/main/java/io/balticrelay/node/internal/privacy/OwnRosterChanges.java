@@ -62,7 +62,7 @@ final class OwnRosterChanges {
     }
   }
 
-  void forgetChange(MemberId member) {
+  void removeChange(MemberId member) {
     deleteStoredRemoval(member);
     changes.remove(member);
   }

@@ -438,7 +438,7 @@ public final class PrivateChannel {
   public void signChange(MemberId member, boolean isMember) {
     ChannelRoster roster = keyRing.getRoster();
     long version = roster.computeNextVersion(services.scheduler().getWallTimeMillis());
-    ownChanges.forgetChange(member);
+    ownChanges.removeChange(member);
     if (isMember && !roster.isMember(member)) {
       uncheckedAdditions.addMember(member);
     }

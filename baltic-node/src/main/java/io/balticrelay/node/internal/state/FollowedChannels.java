@@ -206,6 +206,7 @@ public final class FollowedChannels {
   /** Returns whether {@code channel} is followed with {@code max_bytes} or on demand. */
   public boolean isLimited(ChannelId channel) {
     String name = findName(channel);
-    return name != null && (getMaxBytes(name) > 0 || getConfiguredPriority(name) == FetchPriority.ON_DEMAND);
+    return name != null
+        && (getMaxBytes(name) > 0 || getConfiguredPriority(name) == FetchPriority.ON_DEMAND);
   }
 }

@@ -1,6 +1,5 @@
 package io.balticrelay.node.internal.privacy;
 
-import java.util.Map;
 import static io.balticrelay.node.TestDeployment.CHANNEL;
 import static io.balticrelay.node.TestDeployment.assertRefused;
 import static io.balticrelay.node.TestDeployment.awaitResult;
@@ -41,6 +40,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -234,7 +234,14 @@ final class PrivateChannelTest {
         DeviceIdentity.loadIdentity(deployment.getDataDirectory("member")).getMemberId();
     // An appointment lists the member without its credential, so it has no grant.
     ChannelMembers roster =
-        new ChannelMembers(creator.getId(), List.of(creator.getId(), memberId), List.of(), 1, 0, List.of(), Map.of());
+        new ChannelMembers(
+            creator.getId(),
+            List.of(creator.getId(), memberId),
+            List.of(),
+            1,
+            0,
+            List.of(),
+            Map.of());
     awaitResult(
         creator.applyAppointment(
             channel,

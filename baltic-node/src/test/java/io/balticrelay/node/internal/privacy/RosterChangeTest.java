@@ -1,6 +1,5 @@
 package io.balticrelay.node.internal.privacy;
 
-import java.util.Map;
 import static io.balticrelay.node.TestDeployment.awaitResult;
 import static io.balticrelay.node.TestDeployment.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -23,6 +22,7 @@ import io.balticrelay.protocol.message.Post;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -112,7 +112,9 @@ final class RosterChangeTest extends OfflineChannelFixture {
             completeRoster.members(),
             List.of(),
             getMembers(successor).version(),
-            0, List.of(), Map.of()));
+            0,
+            List.of(),
+            Map.of()));
 
     waitUntilReadable(successor, member, successor, post);
   }
@@ -137,7 +139,13 @@ final class RosterChangeTest extends OfflineChannelFixture {
         third,
         third,
         new ChannelMembers(
-            getId(creator), staleRoster.members(), List.of(), getMembers(successor).version(), 0, List.of(), Map.of()));
+            getId(creator),
+            staleRoster.members(),
+            List.of(),
+            getMembers(successor).version(),
+            0,
+            List.of(),
+            Map.of()));
     copyAllStatements(successor, third);
 
     assertThat(getMembers(third).members())
@@ -649,7 +657,13 @@ final class RosterChangeTest extends OfflineChannelFixture {
         successor,
         creator,
         new ChannelMembers(
-            getId(creator), staleRoster.members(), List.of(), getMembers(successor).version(), 0, List.of(), Map.of()));
+            getId(creator),
+            staleRoster.members(),
+            List.of(),
+            getMembers(successor).version(),
+            0,
+            List.of(),
+            Map.of()));
     creator.stopNode(false);
     creator = startEngine("creator");
 

@@ -110,6 +110,13 @@ class DefaultSubscriptionTest {
     return new Message(
         new Cursor(offset, 1),
         new MessageId(new MemberId(1), offset),
-        offset, ByteBuffer.allocate(0), "", offset, null, false, null, false);
+        offset,
+        ByteBuffer.allocate(0),
+        "",
+        offset,
+        null,
+        false,
+        null,
+        false);
   }
 }

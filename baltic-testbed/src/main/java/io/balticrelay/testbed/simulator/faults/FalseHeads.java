@@ -30,7 +30,7 @@ final class FalseHeads implements UnaryOperator<Frame> {
     if (!(frame instanceof IHaveFrame || frame instanceof GossipFrame) || random.nextBoolean()) {
       return frame;
     }
-    // The first devices post most, so they often hear of their own feeds.
+    // The first devices post most, so they often receive heads of their own feeds.
     MemberId author = members.get(random.nextInt(1 + random.nextInt(members.size())));
     FeedPosition head =
         new FeedPosition(

@@ -14,16 +14,16 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A holder's side of saving. Each accepted {@link PinRequest} is a <i>duty</i>: fetch the blocks,
- * sync them, sign a receipt, and meanwhile find the remaining holders. A duty is soft state. One
+ * A holder's side of saving. Each accepted {@link PinRequest} is a <i>job</i>: fetch the blocks,
+ * sync them, sign a receipt, and meanwhile find the remaining holders. A job is soft state. One
  * that its requester abandons leaves only a cached, partial attachment, from which the next one
  * resumes.
  */
-final class PinDuties {
-  private static final int MAX_DUTY_COUNT = 64;
+final class PinJobs {
+  private static final int MAX_JOB_COUNT = 64;
 
   /** Twice the attachments that one member saves at a time, since it also passes others' on. */
-  private static final int MAX_DUTY_COUNT_PER_LINK = 8;
+  private static final int MAX_JOB_COUNT_PER_LINK = 8;
 
   private static final int BUSY_RETRY_MILLIS = 2_000;
   private static final int REFUSAL_RETRY_MILLIS = 30_000;
@@ -34,11 +34,11 @@ final class PinDuties {
   private final Downloads downloads;
   private final Predicate<AttachmentId> isEligible;
   private final Consumer<AttachmentId> pinListener;
-  private final List<Duty> duties = new ArrayList<>();
+  private final List<Job> jobs = new ArrayList<>();
   private final Timer timer;
 
   /** Refuses each attachment for which {@code isEligible} is false. */
-  PinDuties(
+  PinJobs(
       NodeContext context,
       AttachmentTable table,
       Downloads downloads,
@@ -49,42 +49,42 @@ final class PinDuties {
     this.table = table;
     this.downloads = downloads;
     this.isEligible = isEligible;
-    timer = context.createTimer(() -> List.copyOf(duties).forEach(Duty::updateState));
+    timer = context.createTimer(() -> List.copyOf(jobs).forEach(Job::updateState));
   }
 
-  boolean hasDuty(AttachmentId id) {
-    return duties.stream().anyMatch(duty -> duty.id.equals(id));
+  boolean hasJob(AttachmentId id) {
+    return jobs.stream().anyMatch(job -> job.id.equals(id));
   }
 
   void onRequest(Link link, PinRequest request) {
     AttachmentId id = request.id();
-    Duty duty =
-        duties.stream()
+    Job job =
+        jobs.stream()
             .filter(each -> each.id.equals(id) && each.upstream.equals(link))
             .findAny()
             .orElse(null);
-    if (duty == null) {
+    if (job == null) {
       int retryMillis = getRefusalMillis(link, id);
       if (retryMillis > 0) {
         sendRefusal(link, id, retryMillis);
         return;
       }
-      duty = new Duty(id, link);
-      duties.add(duty);
+      job = new Job(id, link);
+      jobs.add(job);
     }
-    duty.onRequest(request);
+    job.onRequest(request);
   }
 
   private int getRefusalMillis(Link link, AttachmentId id) {
     Set<AttachmentId> ids = new HashSet<>(List.of(id));
-    duties.forEach(duty -> ids.add(duty.id));
+    jobs.forEach(job -> ids.add(job.id));
     if (!mayHold(id) || (!table.isDurable(id) && !table.canPin(ids))) {
       return REFUSAL_RETRY_MILLIS;
     }
     boolean isBusy =
-        duties.size() >= MAX_DUTY_COUNT
-            || duties.stream().filter(duty -> duty.upstream.equals(link)).count()
-                >= MAX_DUTY_COUNT_PER_LINK;
+        jobs.size() >= MAX_JOB_COUNT
+            || jobs.stream().filter(job -> job.upstream.equals(link)).count()
+                >= MAX_JOB_COUNT_PER_LINK;
     return isBusy ? BUSY_RETRY_MILLIS : 0;
   }
 
@@ -102,15 +102,15 @@ final class PinDuties {
   }
 
   void onResponse(Link link, PinResponse response) {
-    for (Duty duty : List.copyOf(duties)) {
-      if (duty.id.equals(response.id())) {
-        duty.placement.onResponse(link, response);
-        duty.updateState();
+    for (Job job : List.copyOf(jobs)) {
+      if (job.id.equals(response.id())) {
+        job.placement.onResponse(link, response);
+        job.updateState();
       }
     }
   }
 
-  private final class Duty extends Demand {
+  private final class Job extends Demand {
     final AttachmentId id;
     final Link upstream;
     final Placement placement;
@@ -121,7 +121,7 @@ final class PinDuties {
     private boolean isSyncing;
     private boolean isResponseDue;
 
-    Duty(AttachmentId id, Link upstream) {
+    Job(AttachmentId id, Link upstream) {
       super(0, id.getChunkCount());
       this.id = id;
       this.upstream = upstream;
@@ -149,7 +149,7 @@ final class PinDuties {
 
     @Override
     void onProgress(AttachmentDownload unused) {
-      if (!isSyncing && download.isVerified() && duties.contains(this)) {
+      if (!isSyncing && download.isVerified() && jobs.contains(this)) {
         isSyncing = true;
         table.raiseRole(
             id,
@@ -168,16 +168,16 @@ final class PinDuties {
 
     @Override
     void onFailure(StoreException failure) {
-      duties.remove(this);
+      jobs.remove(this);
       sendRefusal(upstream, id, REFUSAL_RETRY_MILLIS);
     }
 
-    /** With its own receipt, a duty continues without its requester while it has a delegate. */
+    /** With its own receipt, a job continues without its requester while it has a delegate. */
     void updateState() {
-      if (!duties.contains(this)) {
+      if (!jobs.contains(this)) {
         return;
       } else if (!mayHold(id)) {
-        endDuty();
+        endJob();
         sendRefusal(upstream, id, REFUSAL_RETRY_MILLIS);
         return;
       }
@@ -189,7 +189,7 @@ final class PinDuties {
       sendResponse(isIdle && !placement.isComplete() ? BUSY_RETRY_MILLIS : 0);
       boolean isAbandoned = context.getTimeMillis() - requestMillis > ABANDON_TIMEOUT_MILLIS;
       if (isIdle || (isAbandoned && receipt == null)) {
-        endDuty();
+        endJob();
       } else {
         timer.scheduleWithin(1_000);
       }
@@ -215,8 +215,8 @@ final class PinDuties {
       }
     }
 
-    private void endDuty() {
-      duties.remove(this);
+    private void endJob() {
+      jobs.remove(this);
       downloads.removeDemand(id, this);
     }
   }
