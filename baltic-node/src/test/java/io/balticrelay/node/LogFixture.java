@@ -118,6 +118,19 @@ public final class LogFixture {
     appendPosts(channel, List.of(new Post(timestamp, header, payload)));
   }
 
+  /** Signs the post {@code postId} as an author does that lacks a part of its feed. */
+  void signPossibleRepeat(String channel, long postId, long timestamp) {
+    MessageHeader header =
+        new MessageHeader(
+            timestamp,
+            timestamp,
+            List.of(),
+            0,
+            HeaderExtension.encodeRepeatMarks(true, false, List.of()));
+    ByteBuffer payload = ByteBuffer.wrap(encodeText(String.valueOf(postId)));
+    appendPosts(channel, List.of(new Post(postId, header, payload)));
+  }
+
   private void appendPosts(String channel, List<Post> posts) {
     lastChannel = channel;
     List<VerifiedRange> feed = feeds.computeIfAbsent(channel, name -> new ArrayList<>());
@@ -226,6 +239,18 @@ public final class LogFixture {
     // The first call seals the active segment, and may leave it to the second.
     for (int index = 0; index < 2; index++) {
       updateLogs(channels, (name, log) -> log.pruneBefore(log.getAppendPosition()));
+    }
+  }
+
+  /** Like {@link #pruneMessages}, in a cache whose tombstones are limited by {@code maxBytes}. */
+  void evictMessages(String channel, long maxBytes) throws IOException, InterruptedException {
+    for (int index = 0; index < 2; index++) {
+      updateLogs(
+          new String[] {channel},
+          (name, log) -> {
+            log.evictMessages(maxBytes);
+            log.pruneBefore(log.getAppendPosition());
+          });
     }
   }
 

@@ -21,7 +21,8 @@ import java.util.stream.Collectors;
 
 /**
  * Writes the fixture of a release for {@link ReleasedFormatTest}, with keys from a public seed. Run
- * it on Linux. {@link FeatureFixtureWriter} runs alike, with AssertJ on the class path.
+ * it on Linux. {@link FeatureFixtureWriter} and {@link CrashFixtureWriter} run alike, with AssertJ
+ * on the class path. Delete {@code store/reserve} afterwards: it has no content, and takes 1 MiB.
  *
  * <pre>
  * ./baltic --version; mvn -q -Dquick -pl baltic-node -am test-compile
