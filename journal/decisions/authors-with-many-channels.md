@@ -1,6 +1,6 @@
 # An author with many channels
 
-DESIGN.md requires that the cost of a message does not grow with its author's channels. This is not met.
+The design requires that the cost of a message does not grow with its author's channels. This is not met.
 
 ## Header bytes
 

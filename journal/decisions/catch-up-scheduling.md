@@ -150,7 +150,7 @@ The last row is within its noise. I had expected the windows to collapse on a st
 
 ## Not solved
 
-[public-uplinks.md](public-uplinks.md) has the next round, with a floor for the first case and a prototype of the order of service.
+[public-uplinks.md](public-uplinks.md) has the next changes, with a floor for the first case and a prototype of the order of service.
 
 - With few public members, `churn30` is bound by their uplinks: the slowest symmetric return has an excess of 10 to 36 s at
   900 devices, and 3.5 s at 2,000 (seed 7, before these changes).

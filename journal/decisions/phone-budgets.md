@@ -1,7 +1,7 @@
 # A phone's budgets: caches, on-demand channels and pages from peers
 
 ## Problem
-By projection, a phone at the brief's rate filled 4 GB in 3.2 days and a 5 GB plan in 3.7. Nothing freed a byte. A metered phone was
+By projection, a phone at the requirements' rate filled 4 GB in 3.2 days and a 5 GB plan in 3.7. Nothing freed a byte. A metered phone was
 also recruited for a channel that it did not follow, and downloaded all of it.
 
 ## Decisions

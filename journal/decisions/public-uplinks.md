@@ -24,7 +24,7 @@ after the return. It ignores that a public member carries three of four channels
 These are the six of seeds 41 to 52 with the highest floors; tuning used seeds 2, 7, 10, 13, 14 and 20. The tail is mostly
 physics. In the worst stretches all surviving uplinks run at line rate, and cone devices take 1% of their bytes, so there
 was no waste to remove. With equal shares the 7 s target is out of reach on 3 of the 32 seeds that I modelled (2, 7 and 47),
-and with the best order that I modelled on two. The gain of this round here is about as large as the noise between two builds.
+and with the best order that I modelled on two. The gain of these changes here is about as large as the noise between two builds.
 
 ## What changed
 

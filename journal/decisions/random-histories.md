@@ -133,7 +133,7 @@ were steps already. On 250fb076, 589 of the first 600 passed, with only the firs
 
 On 19cfc1c1, 295 of 300 further seeds passed. On 565fdc58, 1,590 of 1,600 passed (400 from 1000000003000, and 1,200 from 1000000004000).
 On 54894124, 498 of 500 from 1000000008000 passed, and all 300 from 99520000.
-The order fixer, a model, traced each seed below on a commit on which it fails. `…` stands for 100000000. No excuse was widened.
+A model traced each seed below on a commit on which it fails. `…` stands for 100000000. No excuse was widened.
 
 | Seeds | Commit | Violation | Cause | State |
 | --- | --- | --- | --- | --- |

@@ -7,9 +7,9 @@ No run lost a saved post. Four random histories with a wrong answer or a stall a
 
 | Run | Commit | Result |
 | --- | --- | --- |
-| `shared/acceptance` | a2b35730, 62dd1649 | Passes |
+| The external acceptance tests | a2b35730, 62dd1649 | Passes |
 | `check_upgrade.py` from 1ca26f4, d823aec, c5910364 and 4dfb187f; `baltic demo` | a2b35730 | Pass |
-| 55 of `shared/cases` | a2b35730 | 48 pass. `private_key_quota` adds random ids, which `add-member` now refuses; it has a port. |
+| 55 of the external cases | a2b35730 | 48 pass. `private_key_quota` adds random ids, which `add-member` now refuses; it has a port. |
 | The other six, which later work was to fix | a2b35730 | Fail |
 | Of those, `dead_contact_data`, `idle_direct_rooms`, `many_revocations`, `slow_uplink_repeats_posts`, `start_rereads_store` | 62dd1649 | Pass |
 | `metered_phone_downloads_unfollowed_channel` | 118b6b88 | Passes |

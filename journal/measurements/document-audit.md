@@ -13,7 +13,7 @@ compared each with the documents of 70630950. It read the code for contradiction
 | 3 | A watermark above the log | Stated limit: the wait protects the author's order, and no post is `saved` meanwhile. |
 | 4 | `saved` becomes `stored` after a revocation | Intended: a revoked device is no holder, and the post is saved again. |
 | 5 | Outbox damage, unreadable `outbox` or `state`, 256 branches | The first and last are stated limits. **Open:** the failed start keeps an intact log unserved, and the README does not name it. |
-| 6 | The audit's exemptions | Listed and counted. **Open:** `extended_history` and `addition_unknown` exceed the brief's promise 3. |
+| 6 | The audit's exemptions | Listed and counted. **Open:** `extended_history` and `addition_unknown` exceed the requirements' promise 3. |
 | 7 | Late returns under overload | Known issue |
 | 8 | `uplink_capacity` counts only followers | **Open:** the exemption is still wider than the promise. |
 | 9 | The checker's tolerances | Stated limits of sampling |
@@ -31,7 +31,7 @@ compared each with the documents of 70630950. It read the code for contradiction
 | 21 | NATs, invites and throttling | The punch budget survives restarts. The rest are stated limits of detection. |
 | 22 | Transport limits without a retry hint | Stated limits; floods of packets are outside the fault model. |
 | 23 | A withheld key | Known issue |
-| 24 | Secrecy | Stated limits; the brief promises no secrecy. |
+| 24 | Secrecy | Stated limits; the requirements promise no secrecy. |
 | 25 | Collusion, stolen keys, floods | Stated limits of the fault model |
 | 26 | Only 0.1.0 ran on 1,000 machines | Stated in the README |
 | 27 | No phone was tested | Stated in the README |

@@ -73,7 +73,7 @@ DISK=damage,power_loss,power_loss_many,freeze,read_error,write_error,sync_error,
 
 ## Other runs
 
-The lead, a model, simulated 20,000 devices with seed 63 on 357ff419. `churn30` had no violation. `hubs` had four `caught_up_overdue`, the first of 30.9 s,
+A model simulated 20,000 devices with seed 63 on 357ff419. `churn30` had no violation. `hubs` had four `caught_up_overdue`, the first of 30.9 s,
 which were not traced. `field` was stopped at 210 of 600 s, without a result.
 
 ## The repetition on c3e8bb27

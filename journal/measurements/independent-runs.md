@@ -22,13 +22,13 @@ A first start of seeds 93100000 to 93100008 ended in its setup, because the copi
 
 | Run | Commit | Result |
 | --- | --- | --- |
-| `shared/bugs`, 213 scripts | bc3228e1 | 201 pass. The other 12 have lost their premise, and their ports pass. |
-| 53 of `shared/cases`; the ports of `private_key_quota` and `joint_join_claims_caught_up` | bc3228e1 | Pass |
+| The external bug scripts, 213 scripts | bc3228e1 | 201 pass. The other 12 have lost their premise, and their ports pass. |
+| 53 of the external cases; the ports of `private_key_quota` and `joint_join_claims_caught_up` | bc3228e1 | Pass |
 | `many_channel_burst_stalls_delivery` | 0f3bbc96 | Passes |
 | The ports of `named_authors_exhaust_heap` and `joint_join_claims_caught_up` | 68a76f6e | Pass |
 | 12 cases on punching, TCP, `caughtUp`, floors, order and idle channels; the port of `joint_join_claims_caught_up` | 59a98e2d | Pass |
 | `symmetric_direct_link`, `tcp_only_network` | 9148f9ff | Pass |
-| `shared/acceptance` | 22a7c092, 93997efc, 9148f9ff | Passes |
+| The external acceptance tests | 22a7c092, 93997efc, 9148f9ff | Passes |
 | `check_upgrade.py --seed 39` from 1ca26f4, d823aec, c5910364 and 4dfb187f; `baltic demo` | 93997efc | Pass |
 
 Of the 12, five add unknown ids to a private channel, four call `readNext()` without a cursor, and one posts to a read-only store: those end in their setup.
@@ -114,5 +114,5 @@ These come from reading; no test was run against a reverted fix.
 
 ## Not run
 
-`shared_core_fleet`; real `steady` with 900 devices; `audit_promises.py`; `scripts/bugs` apart from the 15 ports; `shared/bugs` and most cases on a commit after bc3228e1;
+`shared_core_fleet`; real `steady` with 900 devices; `audit_promises.py`; `scripts/bugs` apart from the 15 ports; the external bug scripts and most cases on a commit after bc3228e1;
 a recorded load across an upgrade; the retention of attachments as a user after 6b2198d3; the dashboard.

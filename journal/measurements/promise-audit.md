@@ -1,7 +1,7 @@
 # An independent audit of the promises
 
 The testbed's checker was written with the product, and most of its runs are simulated. This audit was written by a
-model that wrote none of the product, from the brief and the docs. It uses only the command line and the HTTP API.
+model that wrote none of the product, from the requirements and the docs. It uses only the command line and the HTTP API.
 
 ```sh
 sudo scripts/audit_promises.py run /tmp/audit-5 --seed 5   # about 5.5 minutes; exits with 1 on a violation
@@ -223,9 +223,9 @@ In seed 8102 `statuses_behind_without_source` was 0, so that run is no evidence 
 the others had 10 to 66 such samples. The unchanged earlier script passed seed 7001 on af44d21. `mutate` detected 23
 alterations in the record of seed 7002, and the two later ones in that of seed 8104.
 
-### Reported by the lead
+### Reported by an author of the code
 
-The lead wrote product code. These runs' records are gone, and no auditor saw them. Finding 5 was fixed in f1a7749 and
+The model that ran these also wrote product code. These runs' records are gone, and no auditor saw them. Finding 5 was fixed in f1a7749 and
 80285f7.
 
 | Commit | Script | Seeds | Result |
@@ -254,7 +254,7 @@ No peer could have supplied the messages, and docs/storage.md promises an error 
 damage, and the cut of the index (2dd9b93) began another. Each change was right alone. The same mistake gave seed 8202 32
 false `premature_caught_up`.
 
-### Second reading of the lead's changes
+### Second reading of that author's changes
 
 | Change | Verdict | Now |
 | --- | --- | --- |
@@ -303,7 +303,7 @@ does not rule out a starved script, as the first round assumed.
 
 ### Directed cases
 
-I listed the statements of PROMISES.md, the README and the user docs again, and wrote a case for those that no run
+I listed the statements of the requirements, the README and the user docs again, and wrote a case for those that no run
 reached; [docs/testing.md](../../docs/testing.md#the-audit) has the list. At their first run (041a877 and c5ffc49), 21 of 22 passed. The other
 is finding 7.
 

@@ -75,8 +75,8 @@ A model that wrote none of these changes compared each old and new version. It d
 | `StreamReader` of the histories | Any other error is a violation | `UNREADABLE` is allowed in a channel's stream, for a device that was removed or revoked | As strict: the reader stays before those posts, so each is still owed after an addition |
 | `FakeLog.getPostIds`, `HistoryFetchTest`, `FloorReasonTest` | Streamed posts only | All posts, and exact lists of the streamed ones and of backfill | Stricter |
 | `copiesMessagesWithWrongClockForOnePeriodOnly` | No copy of a message whose clock is ahead | One copy within the period and none after it, for both signs, with the restart | As strict. A forward step just before a restart counts as downtime, and is not tested. |
-| `FloorOrderTest`, stored floors of `since` | Expected failure: the author's order | The timestamps' order, for both true orders | Weaker. The argument holds, because both orders leave the same records and the stream must not wait for excluded history. The brief's list of undecidable cases does not have this one, since peers still hold the header. `docs/promises.md` lists it. |
-| `givesAncestorAndBackdatedForkTheSameAnswer` | The fork is streamed | A gap, the history page and marked backfill | Weaker, with a sound argument. It is not in the brief's list either; `docs/promises.md` lists it. |
+| `FloorOrderTest`, stored floors of `since` | Expected failure: the author's order | The timestamps' order, for both true orders | Weaker. The argument holds, because both orders leave the same records and the stream must not wait for excluded history. The requirements' list of undecidable cases does not have this one, since peers still hold the header. `docs/promises.md` lists it. |
+| `givesAncestorAndBackdatedForkTheSameAnswer` | The fork is streamed | A gap, the history page and marked backfill | Weaker, with a sound argument. It is not in the requirements' list either; `docs/promises.md` lists it. |
 | `retire_paused_counts_pruned_holders` | Ten posts in the default stream | Ten in history pages, and in order with `backfill=true` | As strict on loss. Promise 3 allows the default stream to omit them. |
 | `UnverifiedOfferTest` | Expected failures: never `CURRENT` | `expiredOfferCount` is 1 whenever `caughtUp` is true | Weaker, as the accepted limit implies, and it asserts the truthful answer |
 | `saveCostsNoStatementInEveryNamingChannel` | Exactly the earlier rooms; fewer than 120 statements | At least those rooms; fewer than 30 signed and 120 sent | As strict on counts. It no longer bounds the size of a statement. |

@@ -3,7 +3,7 @@
 Each section is the account of the model that replaced the tests. [The second reading](replaced-tests-verdicts.md) has the verdicts.
 
 ## Replaced by g1 (old and new versions in the diff below)
-(The ReadErrorTest replacement is in journal/cursor-reads-remainder.patch.)
+(The ReadErrorTest replacement is in the patch cursor-reads-remainder, which commit f6cba1f5 has deleted.)
 - scripts/bugs/clients/*.java: decision 1. Each asynchronous read passes the cursor of the last processed message. No .py assertion, timeout or count changed, and ProcessedMessages keeps duplicates. Read closely: StageReads "consumerTimeout" now waits for a consumer that is already running before it reads again. ReadAfterTimeout covers both forms.
 - bad_outbox_sector_stops_node: decision 9 refuses the post that it required. It now requires, for each file, that an empty follower gets all posts, a refusal, a status naming the file, and the post in order after the repair.
 - stat_error_erases_outbox: the node now starts read-only, so the later post needs a restart. Same final assertion.
@@ -865,7 +865,7 @@ A real holder has started once, which writes the outbox's empty post order.
 
 ### RetainedArchiveTest.copiesNoMessageWhoseClockIsMoreThanOnePeriodAhead -> copiesMessagesWithWrongClockForOnePeriodOnly (with LogAge)
 Old: wall clock -31 days, restart; the successor gets 0 messages. New: wall clock -100 or +100 days; on day 20 the successor gets all messages, and on day 31 its successor gets 0.
-Reason: BUGS.md G4 orders that a log whose newest clock is a period off is copied. The old purpose (a future clock must not pass copies on for ever) is the second assertion. The old name would be false.
+Reason: The plan for this fix requires that a log whose newest clock is a period off is copied. The old purpose (a future clock must not pass copies on for ever) is the second assertion. The old name would be false.
 ### RetainedArchiveTest.repeatsAgeCheckAfterStoreFailures (patch 3)
 The assertion "not recruited" moved from "reads fail" to "the opening fails": the age check reads no message any more.
 
@@ -889,7 +889,7 @@ Old versions: `git show 7e4c3d53:PATH`.
 - PrivateKeyDurabilityTest#memberWithAnUnknownCredential..., UndecryptedGrantTest#lastRecipientWithoutLogWaits: assert the refusal, add by credential, and require the read after the creator (and the retired recipient) are gone. The second asserted "retire waits"; it now asserts that nothing is lost.
 - Tests of a member without a grant keep their assertions, and add it as earlier releases did (addWithoutCredential): UndecryptedGrantTest (5), LostStoreKeyTest, PrivateRetirementTest#lastKeyHolderWaits..., PrivateKeyDurabilityTest (4), OfflineChannelFixture's synthetic ids. PrivateChannelTest#deviceStreamWaitsForTheKey... and operator/{lost_store_hides_private_key,retire_during_grant_delay,retire_unopened_grant} list it by appointment.
 - WithheldKeyTest and two of KeyDistributionTest withhold the credential grant, which a correct author now signs.
-- Random ids became enrolled credentials, with the same counts: private_key_quota (from shared/cases), removed_member_evicted_grant, appointment_large_roster, interrupted_roster_skips_post, private_full_disk_*; key_arrival_has_no_event passes the device's credential.
+- Random ids became enrolled credentials, with the same counts: private_key_quota (an external case), removed_member_evicted_grant, appointment_large_roster, interrupted_roster_skips_post, private_full_disk_*; key_arrival_has_no_event passes the device's credential.
 - Stricter: private_saved_without_grant requires `saved`; random histories lose the exemption "without a key recipient"; PrivateChannelIT requires the refusal instead of a warning.
 ```diff
 0a2c35c1 Give every member of a private channel a grant

@@ -339,7 +339,7 @@ This reader then narrowed `check_record.py` as required, which has had no second
 ## After c5910364: the last reading
 
 Model-reviewed, by another model that wrote none of these changes. It covers each commit's changes to existing tests, bug scripts and
-checkers, those of this round included. The runs used temporary copies, instrumented or mutated as the rows say.
+checkers, those of these changes included. The runs used temporary copies, instrumented or mutated as the rows say.
 
 ### Refused
 
@@ -350,7 +350,7 @@ checkers, those of this round included. The runs used temporary copies, instrume
 | What remains of the excuses in `check_record.py` | The narrowing only tightens, and meets the earlier refusals except in three checks. `check_saving` excuses an author, and `check_device_holds` a reader, during an error of any file. `check_device_holds` also skips every post of an author with an erased one. Any failing operation on `state` counts as a failed append, a read too. The skipped posts and the restart of `slow_save` are not counted. | Only the files and operations that each step needs, only posts after the erased one, and a count for each. |
 | `clients/lines_fail_after_pruning` is deleted | It passed, by its author, so it was not wrong, and nothing replaces it. `checkEarlierLines` still takes any failure for a lost store, and its callers changed afterwards. | Keep it among the scripts that must pass. |
 
-The lead, a model, answered the first and the last: `RandomFaultTest` has its old oracle, with seeds 102 and 125 as expected failures, and the script is back.
+A model answered the first and the last: `RandomFaultTest` has its old oracle, with seeds 102 and 125 as expected failures, and the script is back.
 The other two refusals are open.
 
 ### Accepted
@@ -367,7 +367,7 @@ The other two refusals are open.
 | `bad_segment_sector_stops_node` waits for `stored` | `saved` needed the damaged device, which made the bug a setup error. That device must still deliver every post within the same timeout. |
 | `forgotten_detached_head_returns`, `read_error_endless_refetch` | A wait that ended as a setup error is now a broken promise; 200 faults instead of 80. |
 | `LogRepairTest`, `StoreFaultStreamTest`, `releasesLostPostOfPausedChannel` | Setups that reach the bug, a shorter deadline, one more case and one more assertion. None is removed. |
-| `CommandOutcomeIT`, `LauncherIT`, `StoreExclusionTest`, `PrivateKeyDurabilityTest`, `ReleasedFeaturesTest`, `OwnFeedRecoveryTest`, `CompressionTest` | More cases or assertions beside the old ones, or a helper's change. |
+| `CommandOutcomeIT`, `LauncherIT`, `StoreExclusionTest`, `PrivateKeyDurabilityTest`, `ReleasedFeaturesTest`, `OwnFeedRecoveryTest`, `CompressionTest` | More cases or assertions beside the old ones, or a change of a test utility. |
 | `OpenHistoryBugsTest` runs seeds 77100903 and 5170708 by default | They were expected failures already, among the slow ones. |
 | `run.py --expected-failures` always exits with 0 | Only for the scripts in `open.txt`. An unexpected pass is only printed, so a fixed script that stays listed guards nothing. |
 

@@ -9,7 +9,7 @@ Models found these, and none has a directed test.
   saved, and then its author left. The cause is probably that of `access/short_connection_splits_posts`.
 - A successor added a member and was killed, and that member stayed at `awaiting_key` (one run).
 - A reader held a message for over 35 s for a predecessor that its `since` excludes, while no holder of that channel was online.
-- `retention/paused_followers_hide_posts` passed for its tester, and a condensed copy failed once for the retention fixer.
+- `retention/paused_followers_hide_posts` passed for its tester, and a condensed copy failed once for the work on retention.
 - Random histories 88320012 (`plaintext`) and 88320063 (`order`) failed beside the network fixes. They were not run without them.
 - Random history 66100103 never ends, with the same trace before and after a1695355 to f91e2f78. While a thread loads a log, `VirtualThreads.addProtocolTask`
   runs a background task on that thread, which waits in `LogLoader.beginLoading`. By that stack, it is a deadlock of the single-threaded harness.

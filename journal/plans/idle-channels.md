@@ -4,7 +4,7 @@ Built: [covered channels](../decisions/covered-channels.md), [small channels](..
 [pushed revocations](../decisions/pushed-revocations.md), [shared saved lengths](../decisions/shared-saved-lengths.md), [sharded directories](../decisions/sharded-directories.md),
 [display names](../decisions/display-names.md), [the rejection of replayed roots](../bugs/network/beacon-replay.md) and [finer comparisons of statements](../bugs/private/roster-change-floods-links.md).
 The current figures are in [the performance page](../../docs/performance.md#many-small-channels). A phone's bytes there are IP bytes for each online second from t = 0, counted with a
-diagnostic patch of the simulator (`shared/research/patches/channels/1-traffic-attribution.patch`).
+diagnostic patch of the simulator (not kept in this repository).
 
 ## Next, by size
 

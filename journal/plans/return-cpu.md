@@ -2,7 +2,7 @@
 
 State and figures: [starved-returns.md](../decisions/starved-returns.md). Nothing is left as a patch.
 
-Profile whole fleets, with stores of their real size. Both large costs of this round were invisible in `measure_cpu.py`. For async-profiler in
+Profile whole fleets, with stores of their real size. Both large costs of these changes were invisible in `measure_cpu.py`. For async-profiler in
 every node process, set `_JAVA_OPTIONS` to its agent with `quiet` and `loop=20s`, since standard output carries the observations and nodes are killed.
 
 ## Next steps, largest first

@@ -1,6 +1,6 @@
 # The authority's key is written outside its volume
 
-- **Found by:** A tester, a model, before this round.
+- **Found by:** A tester, a model.
 - **How it showed:** `deployment create` on a mount point, or on a link to one, left the key on the local disk.
 - **Cause:** The files were staged in the target's parent, and the target was replaced. Nothing removed the staging directory
   after a failure.

@@ -1,6 +1,6 @@
 # A busy digest's summaries starve its deltas
 
-- **Found by:** A tester, a model, before this round.
+- **Found by:** A tester, a model.
 - **How it showed:** With a summary of 160 KB that changed four times a second, no change crossed a 1 Mbit/s uplink in 40 s.
 - **Cause:** Every summary was queued on the live lane, which precedes the bulk lane.
 - **Fix:** `SummaryPacer` keeps only the latest large summary for each route, and pauses between rounds. In one run of the script,

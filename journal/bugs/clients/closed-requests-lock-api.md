@@ -1,6 +1,6 @@
 # Requests of closed clients lock the API
 
-- **Found by:** A tester, a model, before this round.
+- **Found by:** A tester, a model.
 - **How it showed:** After 512 clients had given up on waiting posts, every call got 503.
 - **Cause:** A close looks like a half-close until the response is written.
 - **Fix:** At the limit, a new request replaces the oldest whose client has closed its sending side. A closed connection ends its

@@ -1,6 +1,6 @@
 # The dashboard loses its reader's position during a catch-up
 
-- **Found by:** `DashboardUpdateIT.marksAndThenFillsTheGapOfASlowCatchUp`, which failed again after [its own race](dashboard-test-races.md) was fixed. The lead, a model, traced it.
+- **Found by:** `DashboardUpdateIT.marksAndThenFillsTheGapOfASlowCatchUp`, which failed again after [its own race](dashboard-test-races.md) was fixed. A model traced it.
 - **How it showed:** A reader at the gap was left with that gap and "Too many newer messages have arrived". With seven copies of the test running at once and
   logging the list's state every 20 ms, 7 of 39 runs failed. A dozen runs with injected request delays had all passed.
 - **First cause:** The list relied on the browser's scroll anchoring, which did not keep the position when the gap in view was filled. The view then showed old messages, and kept them.

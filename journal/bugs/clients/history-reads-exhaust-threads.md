@@ -1,6 +1,6 @@
 # A burst of history reads used up the threads and the heap
 
-- **Found by:** The clients' tester, a model. The fixer found the second cause with the same script.
+- **Found by:** The clients' tester, a model. The author of the fix found the second cause with the same script.
 - **How it showed:** A program that starts 5,000 reads without waiting reached its limit of 1,024 threads, and did not finish.
   With only the first fix, it filled its heap of 512 MiB.
 - **Cause:** Each read took a thread of the unbounded disk pool, and blocked it on one of four permits. So did each subscription

@@ -1,6 +1,6 @@
 # A timeout on a later stage of a read skips a batch
 
-- **Found by:** The clients fixer, a model, by reading.
+- **Found by:** A model, by reading.
 - **How it showed:** `readNext().exceptionally(...).thenApply(decode)` timed out on its last stage. `decode` never ran, and the next read returned the following batch.
 - **Cause:** `BatchRead` saw the timeouts of its direct dependents only, and took any other direct dependent as the receiver of the batch.
 - **Fix:** All stages that derive from one direct dependent share one flag. A timeout, cancellation or early completion of any of them sets it,

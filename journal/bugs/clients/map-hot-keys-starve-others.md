@@ -1,6 +1,6 @@
 # Busy keys starve the others
 
-- **Found by:** A tester, a model, before this round.
+- **Found by:** A tester, a model.
 - **How it showed:** A small write never arrived behind ten busy values.
 - **Cause:** A delta was filled in key order.
 - **Fix:** It is filled with the requester's stalest keys first.

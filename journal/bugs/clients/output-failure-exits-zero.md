@@ -1,6 +1,6 @@
 # Commands succeed without their output
 
-- **Found by:** A tester, a model, before this round.
+- **Found by:** A tester, a model.
 - **How it showed:** With standard output on `/dev/full`, 8 of 8 commands exited with 0.
 - **Cause:** `System.out` swallows write errors, and nothing checked it.
 - **Fix:** `Main` checks it after every command.

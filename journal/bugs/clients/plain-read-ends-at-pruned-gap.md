@@ -1,6 +1,6 @@
 # A plain read ends silently at a pruned gap
 
-- **Found by:** A tester, a model, before this round.
+- **Found by:** A tester, a model.
 - **How it showed:** A GET without `follow` returned a complete 200 that ended before messages which the device held.
 - **Cause:** After the head, only the next request reports the gap.
 - **Fix:** `GapScan` reads the stream ahead of the head, which then has `Baltic-Truncated: pruned`. A gap that the head has not

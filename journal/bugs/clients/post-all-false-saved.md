@@ -1,6 +1,6 @@
 # A batch is reported saved with its last post
 
-- **Found by:** A tester, a model, before this round.
+- **Found by:** A tester, a model.
 - **How it showed:** An offline batch whose last key named a saved post got 200 `saved`, and its new lines were lost with the
   author's store.
 - **Cause:** `saved()` awaited only the last request, which need not be the last in the feed.

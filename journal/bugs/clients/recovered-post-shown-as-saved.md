@@ -1,6 +1,6 @@
 # A recovered post is shown as saved
 
-- **Found by:** A tester, a model, before this round.
+- **Found by:** A tester, a model.
 - **How it showed:** In a deployment of two, a post that came back from the peer was labelled "saved".
 - **Cause:** Every own message outside the outbox counted as saved.
 - **Fix:** The page asks for each own message's state.

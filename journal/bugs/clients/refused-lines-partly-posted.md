@@ -1,6 +1,6 @@
 # A refused request hides the lines that it has posted
 
-- **Found by:** A tester, a model, before this round.
+- **Found by:** A tester, a model.
 - **How it showed:** `/lines` got 507 without ids, and 207 of its lines were posted.
 - **Cause:** Each line is a post of its own, and the route reported only the failure.
 - **Fix:** Every error of `/lines` lists the stored lines in `ids`, and `baltic post --lines` prints them.

@@ -1,6 +1,6 @@
 # A restart strands the dashboard's queued post
 
-- **Found by:** A tester, a model, before this round.
+- **Found by:** A tester, a model.
 - **How it showed:** The node came back on another port, where the tab has neither the post nor the draft.
 - **Cause:** The default port was random on each start, and a tab's storage belongs to its origin.
 - **Fix:** Without `--http`, the node takes the last run's port if it is free. At first it left out ports below 32,768, which operators assign, so a page

@@ -1,6 +1,6 @@
 # A callback of stored() that waits for saved() hangs
 
-- **Found by:** A tester, a model, before this round.
+- **Found by:** A tester, a model.
 - **How it showed:** `receipt.stored().thenApply(done -> receipt.saved().join())` never completed, although the post was saved.
 - **Cause:** The application's futures were dependents of the node's own. One thread ran both kinds of continuation, the
   application's first.

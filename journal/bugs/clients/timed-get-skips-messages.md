@@ -1,6 +1,6 @@
 # A timed get skips messages
 
-- **Found by:** A tester, a model, before this round.
+- **Found by:** A tester, a model.
 - **How it showed:** A reader that polled with `readNext().get(timeout)` got messages 1, 3 and 5 of 5.
 - **Cause:** The abandoned read took the next batch, and the cursor advanced at its completion.
 - **Fix:** The cursor advances at the next read. `BatchRead` records a `get`, `getNow` or `cancel` that did not take the batch,

@@ -1,6 +1,6 @@
 # A follow inside a read's callback hangs the unfollow
 
-- **Found by:** A tester, a model, before this round.
+- **Found by:** A tester, a model.
 - **How it showed:** A reader that reacted to an unfollow by following another channel stopped all changes of channels.
 - **Cause:** The unfollow failed the pending read inside its file step.
 - **Fix:** See [the shared fix](stored-callback-blocks-saved.md). A read also completes only after its subscription can serve

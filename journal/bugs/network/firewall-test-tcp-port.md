@@ -1,6 +1,6 @@
 # A firewall test needed a TCP port that it had not reserved
 
-**Finder.** The stability fixer, a model, which repeated the tests.
+**Finder.** A model, which repeated the tests.
 
 **Symptom.** `FirewallTest.carriesTcpOverTheAccessLinkWhereUdpIsBlocked` timed out in 1 of 291 runs.
 

@@ -1,6 +1,6 @@
 # The NAT check could fail by chance
 
-**Finder.** The stability fixer, a model, which repeated `scripts/check_nat.py`.
+**Finder.** A model, which repeated `scripts/check_nat.py`.
 
 **Symptom.** One run needed 579.5 s of the 600 s in which a relayed link must become direct.
 

@@ -1,6 +1,6 @@
 # After id resume skips
 
-- **Found by** a tester, a model, before this round: `scripts/bugs/order/after_id_resume_skips.py`. After an erased store was fetched
+- **Found by** a tester, a model: `scripts/bugs/order/after_id_resume_skips.py`. After an erased store was fetched
   again, a resume with `after` and `after_id` skipped one message and repeated another.
 - **Cause.** The new log had the same message at that offset after other messages, and the request has no hash of the prefix.
 - **Fix.** `ServedOffsets` keeps the prefix hash of each offset that a channel's stream has served, in `identity/`, which outlasts the

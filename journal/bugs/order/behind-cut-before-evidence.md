@@ -1,6 +1,6 @@
 # Behind cut before evidence
 
-- **Found by** a tester, a model, before this round. A phone is `behind` for more than 30 s, loses its source just after the longest feed is
+- **Found by** a tester, a model. A phone is `behind` for more than 30 s, loses its source just after the longest feed is
   complete, and reports `caughtUp` without the other authors' saved messages.
 - **Cause:** PreviewFetcher.requestEvidence asks for the head of one feed, and ChannelCatchUp.requestEvidence asks for the next only after
   that one is stored. If the link is cut in between, no evidence is left, and SyncStateMachine.isComparisonComplete succeeds after its 15 s

@@ -1,6 +1,6 @@
 # Evidence covers one feed
 
-- **Found by** a tester, a model, before this round. A phone is `behind` on two authors' backlogs for 35 s and loses its source; another
+- **Found by** a tester, a model. A phone is `behind` on two authors' backlogs for 35 s and loses its source; another
   member supplies only one author's messages, and the phone reports `caughtUp` without the other's.
 - **Cause:** ChannelCatchUp.requestEvidence obtains evidence only while none is missing, so BacklogEvidence has the head of the longest feed
   alone, however long the source is linked. Any holder of that one feed erases it, and SyncStateMachine then has no record of the rest of

@@ -1,6 +1,6 @@
 # Evidence of a lost, unsaved message kept a reader behind
 
-- **Found by** the order fixer and the second reader, both models, in seeds 102 and 125 of `RandomFaultTest` (simulated). Both pass on
+- **Found by** two models, in seeds 102 and 125 of `RandomFaultTest` (simulated). Both pass on
   c5910364. On 0a75293c, 10 of the first 600 seeds failed in this way.
 - **Cause.** Since [the fix for a full disk](full-disk-false-caught-up.md), the signed head of every missing feed is evidence, also for
   a gap of one. A signature does not show that the message was saved. If it was not, and every device that had it lost its store, the

@@ -1,6 +1,6 @@
 # Failing disk caught up
 
-- **Found by** a tester, a model, before this round: `scripts/bugs/order/failing_disk_caught_up.py`. A new follower reported `caughtUp`
+- **Found by** a tester, a model: `scripts/bugs/order/failing_disk_caught_up.py`. A new follower reported `caughtUp`
   without a backlog that its only peer could not read.
 - **Cause.** Evidence needs a read of a segment. Without it, the peer's heads are unverified, and expire.
 - **First attempt.** The timeout for a seed was made to need a compared peer that has not failed to deliver. The script still failed, and

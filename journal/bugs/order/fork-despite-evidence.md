@@ -1,6 +1,6 @@
 # Fork despite evidence
 
-- **Found by** a tester, a model, before this round. An author that has lost its store is `behind` on signed evidence of its own saved
+- **Found by** a tester, a model. An author that has lost its store is `behind` on signed evidence of its own saved
   messages when their holder crashes; it then signs a new post in the middle of its feed, and a stream has that post before earlier saved
   ones.
 - **Cause:** ForkGuard.checkFeed knows only the watermark and unsigned offers, which delay a post only until they expire. It does not

@@ -1,6 +1,6 @@
 # Forked author releases saved
 
-- **Found by** a tester, a model, before this round. An author that has lost its store posts twice in a channel whose holders are offline,
+- **Found by** a tester, a model. An author that has lost its store posts twice in a channel whose holders are offline,
   and then releases its earlier saved post there; readers get the dependent post of another channel first.
 - **Cause:** DependencyAuditor.lacksSavedPosts compares the published saved length with Channel.getFeedEnd, the length of the longest
   branch. The new branch reaches that length without containing the saved post, so auditChannel signs the release.

@@ -1,6 +1,6 @@
 # Full disk false caught up
 
-- **Found by** a tester, a model, before this round. A follower with a full disk cannot store 100 saved posts that four members offer for 40
+- **Found by** a tester, a model. A follower with a full disk cannot store 100 saved posts that four members offer for 40
   s; when they go offline it reports caughtUp without those posts.
 - **Cause:** Each failed write makes Channel.isWritable false for a second, so Download.getDueBytes is 0 and ChannelCatchUp.runMaintenance
   never requests evidence; RangeVerifier.onAppendFailed records none for the verified ranges either. When the offers leave with their peers,

@@ -1,6 +1,6 @@
 # A full disk could not record its backlog
 
-Found by a tester, a model, before this round: `scripts/bugs/storage/full_disk_restart_forgets_backlog.py`.
+Found by a tester, a model: `scripts/bugs/storage/full_disk_restart_forgets_backlog.py`.
 
 A follower with a full disk was `behind` by 2,000 posts, and `current` after a restart.
 

@@ -1,6 +1,6 @@
 # Inherited dependency caught up
 
-- **Found by** the order fixer of the previous session, a model: `scripts/bugs/order/inherited_dependency_caught_up.py`. A reader with
+- **Found by** a model: `scripts/bugs/order/inherited_dependency_caught_up.py`. A reader with
   `since` held a message for a saved post of another channel, and reported `caughtUp` for that channel.
 - **Cause.** Only the direct dependencies of newly appended headers were evidence. Three more cases had that cause, and failed in tests: a
   private channel, which headers name by an alias; a channel that is followed after the header has arrived; and a post that was saved

@@ -1,6 +1,6 @@
 # Legacy retry repeats post
 
-- **Found by** a tester, a model, before this round. A keyed post of release 0.1.0, retried after the upgrade and the loss of the store,
+- **Found by** a tester, a model. A keyed post of release 0.1.0, retried after the upgrade and the loss of the store,
   was delivered twice.
 - **Cause:** the retry's id covers the payload and the original's does not, so `FeedWriter.selectDrafts` did not match them.
 - **Fix:** when a post without a header is recovered, `FeedWriter` matches the draft that has its `Post.getRetryId`. A search of the

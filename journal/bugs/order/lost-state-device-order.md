@@ -9,7 +9,7 @@ Found by a tester, a model, on c5910364. An author unfollowed a channel and dele
 
 ## A post before those logs are opened
 
-The fixer of order, a model, found it in random history 1000000004577, with a read error. An offline post after the start needs none (simulated).
+A model found it in random history 1000000004577, with a read error. An offline post after the start needs none (simulated).
 
 **Fix.** A start with an empty `state` and a saved post in the outbox marks every log as unrecorded in `PostOrder`, so the first post opens them all.
 **Cost.** That post waits for the openings. **Test.** `LostPostTest.offlinePostAfterLossOfStateFollowsAnUnfollowedChannel`.

@@ -1,6 +1,6 @@
 # Many lost posts never released
 
-- **Found by** a tester, a model, before this round. A device loses its store with over 4,096 unsaved posts that its saved posts in another
+- **Found by** a tester, a model. A device loses its store with over 4,096 unsaved posts that its saved posts in another
   channel follow; it never releases the readers.
 - **Cause:** DependencyAuditor.addDependency keeps the newest 4,096 unresolved dependencies of a channel and drops the oldest. The release
   therefore omits the oldest lost posts, and the first message that names one holds all later ones of its author. Nothing examines the

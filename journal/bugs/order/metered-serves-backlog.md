@@ -1,6 +1,6 @@
 # Metered serves backlog
 
-- **Found by** a tester, a model, before this round: `scripts/bugs/order/metered_serves_backlog.py`. Metered devices served a whole backlog
+- **Found by** a tester, a model: `scripts/bugs/order/metered_serves_backlog.py`. Metered devices served a whole backlog
   although an unmetered holder was reachable.
 - **Cause.** After a `METERED` refusal the request was repeated as a fallback at once, before the membership had linked other carriers.
 - **Fix.** The refusal starts a search: the device requests more sources, and spares metered peers for up to 5 s while a carrier is

@@ -1,6 +1,6 @@
 # Offline posts stall catch up
 
-- **Found by** a tester, a model, before this round. An offline device uploads two files of readings with `baltic post --lines`, one to each
+- **Found by** a tester, a model. An offline device uploads two files of readings with `baltic post --lines`, one to each
   of two channels, and after it reconnects it is too busy to fetch its own backlog within 60 s.
 - **Cause:** Every post made offline in the second channel names the first channel's last draft, and Publisher.raiseDraftBounds calls
   FeedWriter.findBound for each, which scans all drafts of the first channel. One batch of 256 posts thus blocks the protocol thread for

@@ -1,6 +1,6 @@
 # Paused preview caught up
 
-- **Found by** a tester, a model, before this round. A reader that has paused a channel shows a verified preview whose predecessors it
+- **Found by** a tester, a model. A reader that has paused a channel shows a verified preview whose predecessors it
   lacks, resumes the channel after the holders have left, and reports `caughtUp` and a `complete` page without them.
 - **Cause:** ChannelCatchUp.onDetached adds every verified detached range to the preview, but to BacklogEvidence only if its origin is a
   preview response. A paused channel requests no evidence (Download.getDueBytes is 0), so the pushed, signed message is shown to the

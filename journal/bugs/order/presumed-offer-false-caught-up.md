@@ -1,6 +1,6 @@
 # A slow phone is `caughtUp` after two members' offers have expired
 
-- **Found by:** `ManyChannelsTest` (simulated), after the network fixer, a model, had changed the timing of previews.
+- **Found by:** `ManyChannelsTest` (simulated), after a model had changed the timing of previews.
 - **How it showed:** A phone with 512 channels on an uplink of 250 kbit/s was `current` for 5 s with 0 of 6 saved messages.
 - **Cause:** Its requests got no answer for 40 s, so the offers of both peers expired. Two members' offers are evidence, but the second was only presumed from a status,
   since that peer's comparison had not finished either.

@@ -1,6 +1,6 @@
 # Pruned dependency stays behind
 
-- **Found by** the order fixer of the previous session, a model: `scripts/bugs/order/pruned_dependency_stays_behind.py`, a regression of
+- **Found by** a model: `scripts/bugs/order/pruned_dependency_stays_behind.py`, a regression of
   9f39ab4e. A new follower stayed `behind`, and held the author's later post, for a pruned post that another channel's header names.
 - **Cause.** A wholly pruned log was no archive, so once its followers had left, nobody supplied its policy and its floors.
 - **Fix.** A log with a retention policy stays an archive when it is empty.

@@ -1,6 +1,6 @@
 # Refused post drops dependency
 
-- **Found by** a tester, a model, in this round. A device's syncs fail just as it loses its network, its post gets 500, and it is restarted;
+- **Found by** a tester, a model. A device's syncs fail just as it loses its network, its post gets 500, and it is restarted;
   its next post in that channel overtakes an earlier saved post of another channel in every device stream.
 - **Cause:** Publisher.addDraft calls PostOrder.recordPost before the outbox is durable, and the next maintenance writes `post-order` to
   store/state. After the restart the outbox lacks the refused post, which alone carried the dependency on `plan`, but

@@ -1,6 +1,6 @@
 # Release evicted dependency
 
-- **Found by** a tester, a model, before this round. An author with a long history of posts in quick succession loses an unsaved post with
+- **Found by** a tester, a model. An author with a long history of posts in quick succession loses an unsaved post with
   its disk, and never releases the readers that wait for it.
 - **Cause:** DependencyAuditor.addDependency keeps the 4,096 dependencies on a channel that were added last, and assumes that these are the
   newest. After the loss of the store every recovered header adds its once unsaved dependencies, in the order of the catch-up, so the old

@@ -1,6 +1,6 @@
 # Repeat drops dependencies
 
-- **Found by** a tester, a model, before this round. A device that has lost its store posts in one channel, retries an old post in a second,
+- **Found by** a tester, a model. A device that has lost its store posts in one channel, retries an old post in a second,
   and posts there; readers get the last post before the first.
 - **Cause:** FeedWriter.mayBeInFeed is false while the channel is `current`, also if no holder of the lost feed is in reach, so
   PostOrder.recordPost lets the retry alone carry the dependency on the other channel. A reader that has the original gives the retry no

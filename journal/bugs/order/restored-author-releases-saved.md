@@ -1,6 +1,6 @@
 # Restored author releases saved
 
-- **Found by** a tester, a model, before this round. A busy author loses its store seconds after a post is saved, and releases that post
+- **Found by** a tester, a model. A busy author loses its store seconds after a post is saved, and releases that post
   while its holders are offline; readers get the dependent post of another channel first.
 - **Cause:** SavedLengths.addLength delays the statement of a new saved length by 30 s if the author has published one in the last 10
   minutes. After the loss of the store, DependencyAuditor.lacksSavedPosts sees only the older length, and auditChannel releases a post that

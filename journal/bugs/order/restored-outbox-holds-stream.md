@@ -1,6 +1,6 @@
 # Restored outbox holds stream
 
-- **Found by** a tester, a model, before this round. A device is restored from a backup that has an unsaved post, and posts on; the readers'
+- **Found by** a tester, a model. A device is restored from a backup that has an unsaved post, and posts on; the readers'
   device streams then hold its saved posts, although nothing is missing.
 - **Cause:** FeedWriter.getFrontier pairs the tag of the last draft with a sequence number computed from the end of the feed. A restored
   draft is already in the feed, below the messages that were recovered after it, so the dependency (sequence of the feed's end, tag of the

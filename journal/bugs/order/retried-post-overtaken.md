@@ -1,6 +1,6 @@
 # Retried post overtaken
 
-- **Found by** a tester, a model, before this round. A device that has lost its store retries a saved post and then posts in another
+- **Found by** a tester, a model. A device that has lost its store retries a saved post and then posts in another
   channel; a reader's device stream delivers the later post first.
 - **Cause:** ChannelReader.findOffset resolves a dependency on a repeat to one offset, the maximum of the original's and that of the
   repeat's predecessor on its branch. StreamMerger.checkDependency tests only that offset, but the merger delivers branches independently,

@@ -1,6 +1,6 @@
 # Saved dependency caught up
 
-- **Found by** a tester, a model, before this round: `scripts/bugs/order/saved_dependency_caught_up.py`. A reader held a message for a
+- **Found by** a tester, a model: `scripts/bugs/order/saved_dependency_caught_up.py`. A reader held a message for a
   saved post of another channel, and reported `caughtUp` for that channel.
 - **Cause.** Only messages of the channel itself were evidence.
 - **Fix.** Each appended range gives its saved dependencies to the followed channels that they name. `DependencyEvidence` stores those

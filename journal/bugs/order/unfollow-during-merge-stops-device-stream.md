@@ -1,6 +1,6 @@
 # Unfollow during merge stops device stream
 
-- **Found by** a tester, a model, in this round. A removed member unfollows its private channel while its device stream merges a backlog,
+- **Found by** a tester, a model. A removed member unfollows its private channel while its device stream merges a backlog,
   and later follows it again; the device stream then stops permanently, also for its open channels.
 - **Cause:** DeviceStream.useLog takes a snapshot of the followed channels for a whole step, but StoreStreams.readEntries looks the name up
   again. After the unfollow it gets null, omits the test isPending, and the step appends undecryptable messages to the durable order. Once

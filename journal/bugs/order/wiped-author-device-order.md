@@ -1,6 +1,6 @@
 # Wiped author device order
 
-- **Found by** a tester, a model, before this round. An author that has lost its store posts before it has fetched its own feeds again, and
+- **Found by** a tester, a model. An author that has lost its store posts before it has fetched its own feeds again, and
   readers get that post before the author's earlier saved post in another channel.
 - **Cause:** Publisher.addDraft fixes a post's dependencies when the post is accepted, from PostOrder, which is empty after the loss of the
   store. ForkGuard then delays the post until the own feed of its channel is recovered, but OwnFeed.completeHeader adds only dependencies on

@@ -1,6 +1,6 @@
 # Wrong clock moves other posts (open)
 
-- **Found by** a tester, a model, before this round. A device whose clock is an hour ahead posts with one neighbor, and the neighbor's
+- **Found by** a tester, a model. A device whose clock is an hour ahead posts with one neighbor, and the neighbor's
   reply then sorts after later posts of other authors.
 - **Cause.** One neighbor cannot outvote a clock, and a reply must sort after what its author has seen.
 - **Attempt.** `NetworkClock` took the lower of two clocks. The script passed, but a slow clock then wins against a correct one, and

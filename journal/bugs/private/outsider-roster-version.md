@@ -1,6 +1,6 @@
 # An outsider's statement made a stale roster count as recent
 
-Found by the private channels' fixer, a model, by reading.
+Found by a model, by reading.
 
 **Symptom.** A removed device that has been added again must wait for a private dependency until its roster is as recent as the
 author's. After any device had signed a member statement with a high version, its device stream passed the dependency instead.

@@ -1,6 +1,6 @@
 # An existing `store/` stayed readable for all users
 
-Found by a tester, a model, before this round: `scripts/bugs/access/store_directory_readable.py`.
+Found by a tester, a model: `scripts/bugs/access/store_directory_readable.py`.
 
 An operator created `store/` with mode 755 before the first start, and another user read a payload from it.
 

@@ -1,6 +1,6 @@
 # An interrupted fetch from an archive never resumed
 
-A tester, a model, found it before this round, with `scripts/bugs/retention/archive_interrupted_fetch.py`. The phone stayed
+A tester, a model, found it, with `scripts/bugs/retention/archive_interrupted_fetch.py`. The phone stayed
 `behind` with a fifth of the messages.
 
 **Cause.** The discovery counted the link as the visit.

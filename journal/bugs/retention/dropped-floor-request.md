@@ -1,6 +1,6 @@
 # Dropped floor request
 
-- **Found by** the order fixer, a model, in random history 95000911 (simulated) on 57a7cbb5. A device delivered an author's first posts
+- **Found by** a model, in random history 95000911 (simulated) on 57a7cbb5. A device delivered an author's first posts
   after the later ones.
 - **Cause.** The arrival of the retention policy restarted the device's poll. Two holders were still reading for its first request, and
   `FloorServer` dropped the second. They timed out and counted as unreliable, so every further poll asked only the one peer that had

@@ -1,6 +1,6 @@
 # An unfollow by editing the file kept since
 
-A tester, a model, found it before this round, with `scripts/bugs/operator/edited_unfollow_keeps_since.py`. A later plain follow
+A tester, a model, found it, with `scripts/bugs/operator/edited_unfollow_keeps_since.py`. A later plain follow
 was `current` without the history.
 
 **Cause.** Only the API's unfollow removed the options.

@@ -1,6 +1,6 @@
 # A full disk could not prune
 
-Found by a tester, a model, before this round: `scripts/bugs/retention/full_disk_blocks_pruning.py`.
+Found by a tester, a model: `scripts/bugs/retention/full_disk_blocks_pruning.py`.
 
 A holder's disk was full when its messages expired, and it kept all 6 MB.
 

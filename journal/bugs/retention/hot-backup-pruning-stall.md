@@ -1,6 +1,6 @@
 # A backup had the index from before a pruning, and the segments from after it
 
-Found by a tester, a model, before this round: `scripts/bugs/operator/hot_backup_pruning_stall.py`.
+Found by a tester, a model: `scripts/bugs/operator/hot_backup_pruning_stall.py`.
 
 The restored node took the pruned segment for damage, could not read the retained messages, and fetched them again without end.
 

@@ -1,6 +1,6 @@
 # Each pruning of a large archive was cancelled
 
-Found by a tester, a model, before this round: `scripts/bugs/retention/large_archive_never_pruned.py`.
+Found by a tester, a model: `scripts/bugs/retention/large_archive_never_pruned.py`.
 
 A phone with slow flash kept all 163 MB of an expired, unfollowed channel.
 

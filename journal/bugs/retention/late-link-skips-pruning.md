@@ -1,6 +1,6 @@
 # A late first link postponed pruning by an hour
 
-Found by a tester, a model, before this round: `scripts/bugs/retention/late_link_skips_pruning.py`.
+Found by a tester, a model: `scripts/bugs/retention/late_link_skips_pruning.py`.
 
 A device got its first link 20 s after its start, and kept 10-day-old messages under a 1-day policy.
 

@@ -1,6 +1,6 @@
 # A pruned log depended on files that were documented as derived
 
-Found by a tester, a model, before this round: `scripts/bugs/storage/lost_runs_drop_retained_log.py`.
+Found by a tester, a model: `scripts/bugs/storage/lost_runs_drop_retained_log.py`.
 
 Under retention, a holder lost its `.run` files. It deleted `floor`, and served none of the 20 messages in its intact segment.
 

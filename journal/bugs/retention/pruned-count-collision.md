@@ -1,6 +1,6 @@
 # An unfollow hid another channel's pruning from the device stream
 
-Found by a tester, a model, before this round: `retention/pruned_count_collision`. Five unread messages were removed without a 410.
+Found by a tester, a model: `retention/pruned_count_collision`. Five unread messages were removed without a 410.
 
 **Cause.** The cursor holds the sum of the followed channels' floors. An unfollow lowered that sum, and an equal pruning restored it.
 

@@ -1,6 +1,6 @@
 # A read error deleted `floor`
 
-Found by a tester, a model, before this round: `scripts/bugs/storage/read_error_deletes_floor.py`.
+Found by a tester, a model: `scripts/bugs/storage/read_error_deletes_floor.py`.
 
 Two reads failed at a holder's start. It deleted `checkpoint` and `floor`, and lost all 20 retained messages.
 

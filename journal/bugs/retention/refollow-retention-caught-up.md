@@ -1,6 +1,6 @@
 # Following an open archive kept its comparisons
 
-A tester, a model, found it before this round, with `scripts/bugs/retention/refollow_retention_caught_up.py`. The phone was
+A tester, a model, found it, with `scripts/bugs/retention/refollow_retention_caught_up.py`. The phone was
 `current` without the posts that it had missed.
 
 **Cause.** An archive discards offers under a policy, and its peers still counted as compared.

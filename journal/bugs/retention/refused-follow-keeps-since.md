@@ -1,6 +1,6 @@
 # A refused follow left its since behind
 
-A tester, a model, found it before this round, with `scripts/bugs/retention/refused_follow_keeps_since.py`. A later plain follow
+A tester, a model, found it, with `scripts/bugs/retention/refused_follow_keeps_since.py`. A later plain follow
 omitted the older history.
 
 **Cause.** `since` was written before the limit was checked, and nothing removed the options of a channel that was not followed.

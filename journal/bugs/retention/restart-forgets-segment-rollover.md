@@ -1,6 +1,6 @@
 # A restart undid the sealing of a segment
 
-Found by a tester, a model, in this round: `scripts/bugs/retention/restart_forgets_segment_rollover.py`.
+Found by a tester, a model: `scripts/bugs/retention/restart_forgets_segment_rollover.py`.
 
 Devices that stopped every night served a message after 8 days under a 1-day policy.
 

@@ -1,6 +1,6 @@
 # An archive missed the end of retention
 
-A tester, a model, found it before this round, with `scripts/bugs/retention/retention_off_misses_archive.py`. It was online, and
+A tester, a model, found it, with `scripts/bugs/retention/retention_off_misses_archive.py`. It was online, and
 later deleted the saved messages.
 
 **Cause.** Statements spread only between peers, and an archive was a peer for one visit.

@@ -1,6 +1,6 @@
 # Restarted neighbors forgot a step of their clocks
 
-Found by a tester, a model, before this round: `scripts/bugs/retention/retention_step_forgotten.py`.
+Found by a tester, a model: `scripts/bugs/retention/retention_step_forgotten.py`.
 
 A time server moved three running members 400 days ahead, and they restarted. A holder that was stopped meanwhile then deleted minute-old posts.
 

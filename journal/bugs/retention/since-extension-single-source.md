@@ -1,6 +1,6 @@
 # The history below a lowered `since` came from one source at a time
 
-Found by a tester, a model, before this round: `retention/since_extension_single_source`. It missed the 60 s that a new follower met.
+Found by a tester, a model: `retention/since_extension_single_source`. It missed the 60 s that a new follower met.
 
 **Cause.** An offer below the feed's end counted as a fork, which has one outstanding span.
 

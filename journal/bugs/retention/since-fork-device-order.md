@@ -1,6 +1,6 @@
 # Since fork device order
 
-- **Found by** a tester, a model, before this round: `scripts/bugs/order/since_fork_device_order.py`. A reader with `since` got a restored
+- **Found by** a tester, a model: `scripts/bugs/order/since_fork_device_order.py`. A reader with `since` got a restored
   author's post before its predecessor on a fork in another channel.
 - **Cause.** A missing dependency counted as excluded if its sequence number was at most a floor's. A fork reuses those numbers.
 - **Fix.** Headers carry the timestamps of their dependencies. A floor's timestamp bounds all messages below it, so a later dependency is on

@@ -1,6 +1,6 @@
 # Since hidden dependency
 
-- **Found by** a tester, a model, before this round: `scripts/bugs/order/since_hidden_dependency.py`. With `since` in one channel, the device
+- **Found by** a tester, a model: `scripts/bugs/order/since_hidden_dependency.py`. With `since` in one channel, the device
   stream had an author's later post before an earlier one in another channel.
 - **Cause.** A post named only the channels that had advanced since its predecessor, which the floor hid. The reader guessed in its stead:
   it waited until the other channels had been current, and then took the oldest timestamp.

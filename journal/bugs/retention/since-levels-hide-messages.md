@@ -1,6 +1,6 @@
 # Peers with a later since hid a holder
 
-A tester, a model, found it before this round, with `scripts/bugs/retention/since_levels_hide_messages.py`. The phone never got
+A tester, a model, found it, with `scripts/bugs/retention/since_levels_hide_messages.py`. The phone never got
 messages above its own `since`, and was `current`.
 
 **Cause.** A `since` follower left the upper holder scope once it was current.

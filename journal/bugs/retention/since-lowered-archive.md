@@ -1,6 +1,6 @@
 # A lower since did not ask the archives again
 
-A tester, a model, found it before this round, with `scripts/bugs/retention/since_lowered_archive.py`. The follower was `current`
+A tester, a model, found it, with `scripts/bugs/retention/since_lowered_archive.py`. The follower was `current`
 without the older history.
 
 **Cause.** Only damage repeated a visit.

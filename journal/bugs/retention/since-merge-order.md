@@ -1,6 +1,6 @@
 # Since merge order
 
-- **Found by** a tester, a model, before this round: `scripts/bugs/order/since_merge_order.py`. A reader with `since` appended the post that
+- **Found by** a tester, a model: `scripts/bugs/order/since_merge_order.py`. A reader with `since` appended the post that
   merges two branches before the posts of the fork.
 - **Cause.** As in [journal/bugs/retention/since-fork-device-order.md](since-fork-device-order.md), in the log's check of a dependency on another branch.
 - **Fix.** `RangeVerifier` blocks such a range while the branch is missing and its timestamp shows that no floor covers it. Under retention,

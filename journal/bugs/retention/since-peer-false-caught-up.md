@@ -1,6 +1,6 @@
 # since_peer_false_caught_up
 
-- **Found by** a tester, a model, before this round: `scripts/bugs/retention/since_peer_false_caught_up.py`.
+- **Found by** a tester, a model: `scripts/bugs/retention/since_peer_false_caught_up.py`.
 - **Effect.** A follower whose only peer used `since` reported `caughtUp` with no message.
 - **Cause.** A head that could not attach was dropped. Its signed message is now fetched as evidence.
 - **Fix.** Rule 2 of [floor-reasons.md](../../decisions/floor-reasons.md), which also has the costs and the rejected options.

@@ -1,6 +1,6 @@
 # Roots with since hid an archive
 
-A tester, a model, found it before this round, with `scripts/bugs/retention/since_root_hides_archive.py`. A full follower never
+A tester, a model, found it, with `scripts/bugs/retention/since_root_hides_archive.py`. A full follower never
 got the saved messages, and was `current`.
 
 **Cause.** Only the roots of the channel visited its archives, and they fetched nothing.

@@ -1,6 +1,6 @@
 # A gap that commit d823aec stored stayed silent
 
-Found by a tester, a model, before this round: `operator/upgraded_gap_stays_silent`. A cursor at an author's message 5 continued with message 11 and status 200.
+Found by a tester, a model: `operator/upgraded_gap_stays_silent`. A cursor at an author's message 5 continued with message 11 and status 200.
 
 **Cause.** That build gave a floor no offset, so the two messages have consecutive offsets.
 

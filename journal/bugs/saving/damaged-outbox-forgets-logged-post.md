@@ -1,6 +1,6 @@
 # A logged post whose outbox block was damaged was never saved
 
-A tester, a model, found it before this round, with `scripts/bugs/storage/damaged_outbox_forgets_logged_post.py`. The author
+A tester, a model, found it, with `scripts/bugs/storage/damaged_outbox_forgets_logged_post.py`. The author
 answered 404 for it.
 
 **Cause.** Every own message outside the outbox counted as saved, and only the outbox knew post ids.

@@ -1,6 +1,6 @@
 # doctor reported a repaired own feed
 
-A tester, a model, found it before this round, with `scripts/bugs/operator/doctor_stale_own_feed.py`. Its advice could lead an
+A tester, a model, found it, with `scripts/bugs/operator/doctor_stale_own_feed.py`. Its advice could lead an
 operator to delete `store/state`.
 
 **Cause.** It read a counter of losses, which never falls.

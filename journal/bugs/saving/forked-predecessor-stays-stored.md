@@ -1,6 +1,6 @@
 # In a forked feed a post stayed stored after its successor was saved
 
-A tester, a model, saw it once before this round, and a test in virtual time reproduced it by dropping one acknowledgement of each
+A tester, a model, saw it once, and a test in virtual time reproduced it by dropping one acknowledgement of each
 holder.
 
 **Cause.** An acknowledgement covered earlier batches only while the feed had one head.

@@ -1,6 +1,6 @@
 # Saved posts were unknown after a restore
 
-A tester, a model, found it before this round, with `scripts/bugs/operator/hot_backup_forgets_saved_posts.py`. The author answered
+A tester, a model, found it, with `scripts/bugs/operator/hot_backup_forgets_saved_posts.py`. The author answered
 404 for them.
 
 **Cause.** The backup had their rows neither in `outbox` nor in `holders/`.

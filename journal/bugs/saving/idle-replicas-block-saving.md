@@ -1,6 +1,6 @@
 # Idle replicas kept a post from being saved
 
-A tester, a model, suspected it before this round, and a test in virtual time confirmed it: devices whose slots were all taken
+A tester, a model, suspected it, and a test in virtual time confirmed it: devices whose slots were all taken
 refused for up to an hour, unless one recruiter had two slots more than the requester.
 
 **Cause.** Eviction only balanced the recruiters.

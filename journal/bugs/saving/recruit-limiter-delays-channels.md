@@ -1,6 +1,6 @@
 # The limit on recruiting delayed saving by minutes
 
-A tester, a model, found it before this round, with `scripts/bugs/storage/recruit_limiter_delays_channels.py`. Nine of twelve
+A tester, a model, found it, with `scripts/bugs/storage/recruit_limiter_delays_channels.py`. Nine of twelve
 channels were unsaved after 120 s, with three idle laptops online.
 
 **Cause.** In a channel that once had five laptops, each request took one of two tokens a minute, even if it succeeded.

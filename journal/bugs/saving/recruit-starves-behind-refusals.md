@@ -1,6 +1,6 @@
 # Full laptops kept idle phones from being recruited
 
-A tester, a model, found it before this round, with `scripts/bugs/storage/recruit_starves_behind_refusals.py`. The posts stayed
+A tester, a model, found it, with `scripts/bugs/storage/recruit_starves_behind_refusals.py`. The posts stayed
 `stored`.
 
 **Cause.** Each token went to the same first laptop.

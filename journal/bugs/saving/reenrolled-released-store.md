@@ -1,6 +1,6 @@
 # A store of an earlier release was adopted by another member
 
-Found by a tester, a model, in this round: `scripts/bugs/operator/reenrolled_released_store.py`.
+Found by a tester, a model: `scripts/bugs/operator/reenrolled_released_store.py`.
 
 A new device got a lost one's `store/` from a backup of c5910364, with the effects of [the first bug](reenrolled-store-false-saved.md).
 

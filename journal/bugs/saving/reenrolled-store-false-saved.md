@@ -1,6 +1,6 @@
 # A new member took over the store of another
 
-Found by a tester, a model, before this round: `scripts/bugs/operator/reenrolled_store_false_saved.py`.
+Found by a tester, a model: `scripts/bugs/operator/reenrolled_store_false_saved.py`.
 
 After `identity/` was deleted and enrolled again, a keyed post was `saved` without being published, and other posts stayed `stored`.
 

@@ -1,6 +1,6 @@
 # An unfollowed channel with a retention period was never copied
 
-- **Found by** a fixer, a model, as the rest of [an earlier fix](retire-last-holders.md): `operator/retained_archive_never_copied`. After the loss
+- **Found by** a model, as the rest of [an earlier fix](retire-last-holders.md): `operator/retained_archive_never_copied`. After the loss
   of the last holder, a new follower had 0 of 5 saved posts.
 - **Cause.** `ArchiveRecruiter` asked nobody under a policy. Each copy starts a new period, so unconditional recruiting would pass the messages on for ever.
 - **Fix.** `LogAgeCheck` reads the first held message of each branch. The archive recruits if all their clocks are within one period of the

@@ -1,6 +1,6 @@
 # UNSAVED was 0 after the holders were revoked
 
-A tester, a model, found it before this round, with `scripts/bugs/operator/retire_after_holders_revoked.py`. The posts were
+A tester, a model, found it, with `scripts/bugs/operator/retire_after_holders_revoked.py`. The posts were
 `stored` by id, but neither listed nor counted, so retiring the author lost them.
 
 **Cause.** "Unsaved" meant "in the outbox". The watermark knew the holders of one message, and only if the last process had

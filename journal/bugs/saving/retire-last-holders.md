@@ -1,6 +1,6 @@
 # Retiring the holders of a finished channel one by one lost it
 
-A tester, a model, found it before this round, with `scripts/bugs/operator/retire_last_holders.py`. Each of four laptops showed 0
+A tester, a model, found it, with `scripts/bugs/operator/retire_last_holders.py`. Each of four laptops showed 0
 under `UNSAVED`, and new laptops were online.
 
 **Cause.** Only carriers recruited replicas, so nobody copied a channel that all had unfollowed.

@@ -1,6 +1,6 @@
 # The status omitted the unsaved posts of an unfollowed channel
 
-A tester, a model, found it before this round, with `scripts/bugs/operator/retire_unfollowed_unsaved.py`. An operator who retired
+A tester, a model, found it, with `scripts/bugs/operator/retire_unfollowed_unsaved.py`. An operator who retired
 the device as documented lost them.
 
 **Cause.** The status had rows only for followed channels.

@@ -1,6 +1,6 @@
 # A post stayed stored after an unfollow and a revocation
 
-A tester, a model, found it before this round, with `scripts/bugs/storage/revoked_holder_after_unfollow.py`. Three unrevoked
+A tester, a model, found it, with `scripts/bugs/storage/revoked_holder_after_unfollow.py`. Three unrevoked
 followers were online.
 
 **Cause.** No revocation opened an archive.

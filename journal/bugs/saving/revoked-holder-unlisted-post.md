@@ -1,6 +1,6 @@
 # A post with a revoked holder was not listed
 
-A tester, a model, found it before this round, with `scripts/bugs/access/revoked_holder_unlisted_post.py`. It was `stored` by id,
+A tester, a model, found it, with `scripts/bugs/access/revoked_holder_unlisted_post.py`. It was `stored` by id,
 with an empty list and an `unsavedCount` of 0.
 
 **Cause.** The list and the count read only the outbox.

@@ -1,6 +1,6 @@
 # An author that stopped at once never replaced revoked holders
 
-A tester, a model, found it before this round, with `scripts/bugs/operator/stopped_author_never_resaves.py`. Retiring it lost the
+A tester, a model, found it, with `scripts/bugs/operator/stopped_author_never_resaves.py`. Retiring it lost the
 post.
 
 **Cause.** The watermark is written once a second, so the next process did not know the holders, and took unknown holders for good

@@ -1,6 +1,6 @@
 # Posts in an unfollowed channel were never saved again
 
-A tester, a model, found it before this round, with `scripts/bugs/operator/unfollowed_author_never_resaves.py`. With three
+A tester, a model, found it, with `scripts/bugs/operator/unfollowed_author_never_resaves.py`. With three
 replacements online, the author did nothing about its revoked holders, and retiring it lost the posts.
 
 **Cause.** Only an open channel looked at its holders, and no revocation opened an archive.

@@ -1,6 +1,6 @@
 # The metric omitted the unsaved posts of an unfollowed channel
 
-A tester, a model, found it before this round, with `scripts/bugs/storage/unsaved_count_unfollowed.py`. `/v1/posts` listed 37
+A tester, a model, found it, with `scripts/bugs/storage/unsaved_count_unfollowed.py`. `/v1/posts` listed 37
 posts, and the metrics added up to 0.
 
 **Cause.** The status had rows only for followed channels.

@@ -1,6 +1,6 @@
 # A backup was copied over a running store unnoticed
 
-Found by a tester, a model, in this round: `scripts/bugs/operator/backup_over_running_store.py`.
+Found by a tester, a model: `scripts/bugs/operator/backup_over_running_store.py`.
 
 After `cp -a BACKUP/. store/`, the holder acknowledged a post whose predecessors the copy had destroyed.
 

@@ -1,6 +1,6 @@
 # A bad sector among the holders blocked all posts
 
-Found by a tester, a model, in this round: `scripts/bugs/storage/bad_holders_sector_blocks_posts.py`.
+Found by a tester, a model: `scripts/bugs/storage/bad_holders_sector_blocks_posts.py`.
 
 With one sector of `store/holders/` unreadable for good, every new post got 500. [My own fix for read errors](read-error-forgets-saved-posts.md) had caused it.
 

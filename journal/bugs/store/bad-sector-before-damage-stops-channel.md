@@ -1,6 +1,6 @@
 # A bad sector before a damaged message stopped the channel
 
-Found by a tester, a model, in this round: `scripts/bugs/storage/bad_sector_before_damage_stops_channel.py`.
+Found by a tester, a model: `scripts/bugs/storage/bad_sector_before_damage_stops_channel.py`.
 
 Every read, post and later opening failed. [My fix for read errors](read-error-hides-intact-log.md) had caused it.
 

@@ -1,6 +1,6 @@
 # A bad sector in a small segment kept its log closed
 
-Found by a tester, a model, in this round: `scripts/bugs/storage/bad_segment_sector_stops_node.py`.
+Found by a tester, a model: `scripts/bugs/storage/bad_segment_sector_stops_node.py`.
 
 A segment of one sector was unreadable for good. Its log never opened, so peers never repaired it. [Compression under one name](hot-backup-compressed-segment.md) had caused it.
 

@@ -1,6 +1,6 @@
 # A bad sector among the unindexed records kept a log closed
 
-Found by a tester, a model, in this round: `scripts/bugs/storage/bad_tail_sector_stops_channel.py`.
+Found by a tester, a model: `scripts/bugs/storage/bad_tail_sector_stops_channel.py`.
 
 After a power loss, `.index` lacked an entry and the segment's last sector was unreadable. The channel never opened again, although three peers
 had every message. [My fix for read errors](read-error-truncates-log.md) had accepted that as its cost.

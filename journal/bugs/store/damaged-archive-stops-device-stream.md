@@ -1,6 +1,6 @@
 # Damage in an unfollowed channel stopped the device stream
 
-Found by a tester, a model, before this round: `scripts/bugs/storage/damaged_archive_stops_device_stream.py`.
+Found by a tester, a model: `scripts/bugs/storage/damaged_archive_stops_device_stream.py`.
 
 After a kill, one damaged message of an unfollowed channel kept the device stream from delivering anything.
 

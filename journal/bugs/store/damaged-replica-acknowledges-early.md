@@ -1,6 +1,6 @@
 # A damaged replica acknowledged posts before its check had found the damage
 
-Found by the lead, a model, as another sample of [the damaged replica](damaged-replica-acknowledges.md):
+Found by a model, as another sample of [the damaged replica](damaged-replica-acknowledges.md):
 `scripts/bugs/storage/damaged_replica_acknowledges_early.py`.
 
 One bit flipped in the seventh segment of a stopped replica. It acknowledged 40 posts right after its restart, and as their only holder

@@ -1,6 +1,6 @@
 # A damaged replica acknowledged posts that it could not serve
 
-Found by a tester, a model, before this round: `scripts/bugs/storage/damaged_replica_acknowledges.py`.
+Found by a tester, a model: `scripts/bugs/storage/damaged_replica_acknowledges.py`.
 
 One bit flipped in a stopped replica's segment. It later acknowledged 40 successors, and as their only holder supplied none.
 

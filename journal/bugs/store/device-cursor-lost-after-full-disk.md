@@ -1,6 +1,6 @@
 # The device stream delivered from unsynced records
 
-Found by a tester, a model, before this round: `scripts/bugs/storage/device_cursor_lost_after_full_disk.py`.
+Found by a tester, a model: `scripts/bugs/storage/device_cursor_lost_after_full_disk.py`.
 
 A read failed on a full disk, its retry delivered 92 messages, and after a power loss their cursor got 410.
 

@@ -1,6 +1,6 @@
 # The device stream continued at its old offset in a replaced log
 
-Found by a tester, a model, before this round: `scripts/bugs/storage/device_stream_log_replaced.py`.
+Found by a tester, a model: `scripts/bugs/storage/device_stream_log_replaced.py`.
 
 A channel's directory was deleted under a running follower. A resume then repeated five messages and omitted five.
 

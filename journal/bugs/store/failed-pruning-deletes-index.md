@@ -1,6 +1,6 @@
 # A pruning that met a read error deleted the index files
 
-Found by a tester, a model, in this round: `scripts/bugs/storage/failed_pruning_deletes_index.py`.
+Found by a tester, a model: `scripts/bugs/storage/failed_pruning_deletes_index.py`.
 
 An expired segment was unreadable. The failed pruning deleted its `.index`, and after a restart the log never opened.
 

@@ -1,6 +1,6 @@
 # One channel's failing syncs broke the list of unsaved posts
 
-Found by a tester, a model, before this round: `scripts/bugs/storage/failing_channel_breaks_post_list.py`.
+Found by a tester, a model: `scripts/bugs/storage/failing_channel_breaks_post_list.py`.
 
 While one channel's syncs failed, up to 95 of 200 requests for `/v1/posts` got 500.
 

@@ -1,6 +1,6 @@
 # The address file was a condition for starting
 
-Found by a tester, a model, before this round: `scripts/bugs/storage/full_disk_address_file_stops_node.py`.
+Found by a tester, a model: `scripts/bugs/storage/full_disk_address_file_stops_node.py`.
 
 On a full copy-on-write file system, `node run` exited when it overwrote `identity/api-address`.
 

@@ -1,6 +1,6 @@
 # A backup missed a segment that was being compressed
 
-Found by a tester, a model, before this round: `scripts/bugs/operator/hot_backup_compressed_segment.py`.
+Found by a tester, a model: `scripts/bugs/operator/hot_backup_compressed_segment.py`.
 
 A copy listed the deflated files before a compression and the plain ones after it. The restored holder served 0 of 3,700 messages.
 

@@ -1,6 +1,6 @@
 # A hung sync of `outbox` or `state` stopped all deliveries
 
-- **Found by** the fixer of [an earlier bug](hung-sync-stalls-other-channels.md), a model, as its limit. A real node delivered nothing for 30 s.
+- **Found by** the author of the fix of [an earlier bug](hung-sync-stalls-other-channels.md), a model, as its limit. A real node delivered nothing for 30 s.
 - **Cause.** `GroupCommitter` continued a round only without a channel's file.
 - **Fix.** The device's files leave the rounds too. The logs are synced and delivered meanwhile, as they already were after a failed sync of those files.
 - **Cost.** One blocked thread.

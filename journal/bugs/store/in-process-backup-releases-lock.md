@@ -1,6 +1,6 @@
 # A backup by the application released the lock
 
-Found by a tester, a model, in this round: `scripts/bugs/clients/in_process_backup_releases_lock.py`.
+Found by a tester, a model: `scripts/bugs/clients/in_process_backup_releases_lock.py`.
 
 An application copied its own data directory. A second node then started on it, and 5 of 11 stored posts were overwritten.
 

@@ -1,6 +1,6 @@
 # Damage to the index failed reads
 
-Found by a tester, a model, before this round: `scripts/bugs/storage/index_damage_fails_read.py`.
+Found by a tester, a model: `scripts/bugs/storage/index_damage_fails_read.py`.
 
 With a damaged run, a stream gave 503 and the history 500, although the rebuild took seconds and no message was damaged.
 

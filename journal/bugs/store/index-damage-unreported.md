@@ -1,6 +1,6 @@
 # Index damage went unreported if its rebuild ended first
 
-**Finder.** The stability fixer, a model, which repeated the tests with random delays after thread wake-ups and syncs.
+**Finder.** A model, which repeated the tests with random delays after thread wake-ups and syncs.
 
 **Symptom.** `StoreFaultStreamTest.waitsForRebuildOfIndexThatAReadFindsDamaged` failed in 1 of 100 such runs: the read was correct, but the status had no
 `recentFailure`, so an operator would not have learned of the faulty disk.

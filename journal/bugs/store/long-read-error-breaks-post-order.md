@@ -1,6 +1,6 @@
 # A long read error after a kill misordered an author's channels
 
-- **Found by** the fixer of [an earlier bug](unreadable-head-drops-dependency.md), a model, as its limit. On real processes a follower's
+- **Found by** the author of the fix of [an earlier bug](unreadable-head-drops-dependency.md), a model, as its limit. On real processes a follower's
   device stream was `second, first`.
 - **Cause.** `PostOrder` was stored once a second. A saved post left the outbox before that, so after a kill only its log could name it.
   The next post omitted it if that log failed to open, or was unreadable for 10 s.

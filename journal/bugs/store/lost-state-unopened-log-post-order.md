@@ -1,6 +1,6 @@
 # After the loss of `state`, a log that failed to open misordered an author's channels (partly fixed)
 
-- **Found by** the fixer of [an earlier bug](../order/lost-state-device-order.md), a model, as its limit. On real processes a follower's device stream was
+- **Found by** the author of the fix of [an earlier bug](../order/lost-state-device-order.md), a model, as its limit. On real processes a follower's device stream was
   `second, first`, although the read error had ended before the author was online.
 - **Cause.** Without `state`, only the log names the earlier post. The first post of a process tried once to open it, and ignored a failure.
 - **Fix.** `UnreadHeads` also awaits each unrecorded log that has failed to open and of which `PostOrder` has no frontier. Each maintenance

@@ -1,6 +1,6 @@
 # An open stream continued in a replaced log
 
-Found by a tester, a model, before this round: `scripts/bugs/storage/open_stream_log_replaced.py`.
+Found by a tester, a model: `scripts/bugs/storage/open_stream_log_replaced.py`.
 
 A recovery at run time gave messages other offsets. An open stream repeated up to five and omitted as many.
 

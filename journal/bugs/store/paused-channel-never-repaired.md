@@ -1,6 +1,6 @@
 # A paused channel never repaired its damage
 
-Found by a tester, a model, before this round: `scripts/bugs/storage/paused_channel_never_repaired.py`.
+Found by a tester, a model: `scripts/bugs/storage/paused_channel_never_repaired.py`.
 
 One bit flipped in a paused channel. Its stream stopped there, and so did the device stream, although four holders were online.
 

@@ -1,6 +1,6 @@
 # An unreadable head left its feed out of the vector
 
-Found by a tester, a model, in this round: `scripts/bugs/record/read_error_endless_refetch.py`.
+Found by a tester, a model: `scripts/bugs/record/read_error_endless_refetch.py`.
 
 After 0.3 s of read errors a follower fetched one author's old messages in an endless loop, and none of the new ones.
 

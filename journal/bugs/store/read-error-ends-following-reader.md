@@ -1,6 +1,6 @@
 # A short read error ended following readers
 
-Found by a tester, a model, in this round: `scripts/bugs/storage/read_error_ends_following_reader.py`.
+Found by a tester, a model: `scripts/bugs/storage/read_error_ends_following_reader.py`.
 
 [Once a read error threw](read-error-hides-intact-log.md), it ended subscriptions with 500 instead of making them wait.
 

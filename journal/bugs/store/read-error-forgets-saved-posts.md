@@ -1,6 +1,6 @@
 # A read error dropped the holders of saved posts
 
-Found by a tester, a model, before this round: `scripts/bugs/storage/read_error_forgets_saved_posts.py`.
+Found by a tester, a model: `scripts/bugs/storage/read_error_forgets_saved_posts.py`.
 
 One read of `store/holders/` failed at a start, and 53 of 70 sampled saved posts then had status 404.
 

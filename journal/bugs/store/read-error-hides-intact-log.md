@@ -1,6 +1,6 @@
 # A short read error hid an intact log until a restart
 
-Found by a tester, a model, before this round: `scripts/bugs/storage/read_error_hides_intact_log.py`.
+Found by a tester, a model: `scripts/bugs/storage/read_error_hides_intact_log.py`.
 
 Reads of the only holder's segment failed for 3 s. It stopped serving the log, and its follower reported `current` with 0 of 50 messages.
 

@@ -1,6 +1,6 @@
 # A read error at an opening truncated the log
 
-Found by a tester, a model, before this round: `scripts/bugs/storage/read_error_truncates_log.py`.
+Found by a tester, a model: `scripts/bugs/storage/read_error_truncates_log.py`.
 
 Reads of a holder's channel files failed for 3 s during its start. Its segment then shrank from 13,255 to 413 bytes.
 

@@ -1,6 +1,6 @@
 # A buffered post was stranded when its predecessors returned
 
-Found by a tester, a model, in this round: `scripts/bugs/record/recovered_log_strands_buffered_post.py`.
+Found by a tester, a model: `scripts/bugs/record/recovered_log_strands_buffered_post.py`.
 
 After 14 s of read errors a follower never got a post that was pushed just afterwards.
 

@@ -1,6 +1,6 @@
 # A restart trusted the pages of a failed sync
 
-Suspected by a tester, a model, before this round. It was shown only on the tests' model of a disk.
+Suspected by a tester, a model. It was shown only on the tests' model of a disk.
 
 **Cause.** After a failed `fsync`, Linux keeps serving the pages but marks them clean. A process that ended before it had discarded those
 bytes left them to its successor, whose own sync succeeded without writing them. It then acknowledged records that a power loss would remove.

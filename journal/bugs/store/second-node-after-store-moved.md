@@ -1,6 +1,6 @@
 # A restore let a second node start
 
-Found by a tester, a model, in this round: `scripts/bugs/operator/second_node_after_store_moved.py`.
+Found by a tester, a model: `scripts/bugs/operator/second_node_after_store_moved.py`.
 
 After `store/` was replaced under a running node, a second process started on the same data directory.
 

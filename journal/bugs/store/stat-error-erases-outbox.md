@@ -1,6 +1,6 @@
 # A failed lookup erased the outbox
 
-Found by a tester, a model, before this round: `scripts/bugs/storage/stat_error_erases_outbox.py`.
+Found by a tester, a model: `scripts/bugs/storage/stat_error_erases_outbox.py`.
 
 A lookup of `store/outbox` failed with EIO at a start. The node ran with an empty outbox, and its next post truncated the file.
 

@@ -1,6 +1,6 @@
 # One channel's file stopped the node
 
-Found by a tester, a model, before this round: `scripts/bugs/storage/unopenable_file_stops_node.py`.
+Found by a tester, a model: `scripts/bugs/storage/unopenable_file_stops_node.py`.
 
 With EIO on opening one `.index`, `node run` exited, and the other channel was not served.
 

@@ -1,6 +1,6 @@
 # A log that could not be opened stopped the device stream
 
-- **Found by** the fixer of [an earlier bug](unopenable-file-stops-node.md), a model, as the cost of that fix.
+- **Found by** the author of the fix of [an earlier bug](unopenable-file-stops-node.md), a model, as the cost of that fix.
 - **Cause.** Each step of the merge read the floor, the length and the prefix hash of every followed channel, and failed with the first.
 - **Fix.** `StoreStreams` notes the unopened logs before each step. The merge gets no message of them and holds their dependents. A reader that
   does not follow ends with `damaged`, and the opening of the log wakes the others. The prefix is checked in the first step after it.

@@ -1,6 +1,6 @@
 # After a kill, a log that could not be opened failed every read of the device stream
 
-- **Found by** the fixer of [an earlier bug](unopened-log-stops-device-stream.md), a model, as its limit. A real node answered 500 `store_failure`.
+- **Found by** the author of the fix of [an earlier bug](unopened-log-stops-device-stream.md), a model, as its limit. A real node answered 500 `store_failure`.
 - **Cause.** The replay of the order's records after its checkpoint read each message again, to rebuild the held runs.
 - **Fix.** While an unopened log's offsets are consecutive in the order, none of its messages was held, so the records alone give the scan
   position. The first step after the log opens checks that position's prefix hash.

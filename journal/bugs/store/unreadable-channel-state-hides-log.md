@@ -1,6 +1,6 @@
 # An unreadable `state` hid an intact log
 
-Found by a tester, a model, before this round: `scripts/bugs/storage/unreadable_channel_state_hides_log.py`.
+Found by a tester, a model: `scripts/bugs/storage/unreadable_channel_state_hides_log.py`.
 
 The only holder could not read `channel-ID/state`. It served nothing of that channel, and its follower reported `current`.
 

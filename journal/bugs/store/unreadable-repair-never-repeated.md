@@ -1,6 +1,6 @@
 # An unreadable repair was not repeated
 
-Found by a tester, a model, in this round: `scripts/bugs/storage/unreadable_repair_never_repeated.py`.
+Found by a tester, a model: `scripts/bugs/storage/unreadable_repair_never_repeated.py`.
 
 The repair of a bad sector was appended in that sector. Reads then failed for good, and the node was `current`.
 

@@ -1,6 +1,6 @@
 # A floor of format 3 was rewritten only at an opening
 
-Found by a tester, a model, in this round: `scripts/bugs/operator/upgraded_floor_not_rewritten.py`.
+Found by a tester, a model: `scripts/bugs/operator/upgraded_floor_not_rewritten.py`.
 
 A pruned store was upgraded on a full disk. Its floor still needed a run 30 s after space was freed, and the loss of the runs dropped 10 messages.
 

@@ -28,7 +28,7 @@ from dashboard_support import (
 
 CHANNEL = "crew"
 POST_COUNT = 140_000
-MESSAGE_COUNT = 230_400  # The brief's backlog of eight hours, for two channels.
+MESSAGE_COUNT = 230_400  # The requirements' backlog of eight hours, for two channels.
 BATCH_SIZE = 60
 
 

@@ -3,7 +3,7 @@
 
 Kind: wrong answer
 Promise: C5 (caughtUp is never true while a message that has been within reach for 30 s is missing).
-Trigger: a holder with an uplink of 1 Mbit/s has 10 channels with 1,200 authors each (the brief's 20,000 devices * 3 / 50), who
+Trigger: a holder with an uplink of 1 Mbit/s has 10 channels with 1,200 authors each (the requirements' 20,000 devices * 3 / 50), who
 were enrolled with display names. Two new phones follow these channels at the same time. There is no fault.
 Control: one phone joins alone. With --no-names, the authors have no display names.
 Cause: the first comparison sends every author's name statement on the live lane (SetStepFrame.getLane), and the heads of the other
