@@ -26,6 +26,8 @@ class Attachment:
     put: Event
     saved_time: float = math.inf
     last_saved_time: float = 0
+    last_stored_time: float = 0  # The start of the last `stored` reply.
+    save_interval: tuple[float, float] = (0, 0)  # The last save lies within it.
     holders: list[str] = field(default_factory=list)  # Those of the last `saved` reply.
     holder_disks: dict[str, float] = field(default_factory=dict)  # disk -> the time of the first reply that names it
     deletion_time: float = math.inf  # The start of the author's first request that may have deleted it.
@@ -80,6 +82,8 @@ class AttachmentChecks:
                 self._report("attachment_reply", event, f"has the reply {event['status']} {reply}")
             if event["disk"] != put["disk"] or event["time"] > attachment.deletion_time and state != "saved":
                 continue
+            if state == "stored":
+                attachment.last_stored_time = event["start"]
             if state == "saved":
                 self._add_holders(attachment, event)
             elif self._is_expired(attachment, event["time"]) and attachment.saved_time < event["time"]:
@@ -90,6 +94,8 @@ class AttachmentChecks:
             elif attachment.saved_time < event["start"] and not self._may_be_saved_again(attachment, event):
                 if checker.has_condition(event["node"], "disk_error", event["start"], event["time"]):
                     checker.excuses["attachment_stored_during_disk_error"] += 1
+                elif not event.get("is_final") and self._may_have_lost_receipts(attachment, event):
+                    checker.excuses["attachment_receipts_not_written"] += 1
                 else:
                     self._report("attachment_reply", event, f"is stored; it was saved at {attachment.saved_time}")
             elif event.get("is_final") and self._is_intact(attachment, put["disk"], event["time"]):
@@ -103,12 +109,20 @@ class AttachmentChecks:
         )
         return is_state_lost or any(self._checker.revocation_times.get(holder, math.inf) < event["time"] for holder in attachment.holders)
 
+    def _may_have_lost_receipts(self, attachment: Attachment, event: Event) -> bool:
+        """Returns whether the author has restarted since a save whose record it could not write or sync."""
+        checker, node, (start, end) = self._checker, event["node"], attachment.save_interval
+        is_unwritable = any(checker.has_condition(node, condition, start, end) for condition in ("disk_error", "full_disk"))
+        return bool(is_unwritable and not checker.is_running(node, end, event["time"]) or checker.precedes_power_loss(event["disk"], end, event["time"]))
+
     def _add_holders(self, attachment: Attachment, event: Event) -> None:
         checker, put = self._checker, attachment.put
         holders = [checker.names.get(holder) for holder in event["reply"]["holders"]]
         if len(set(holders)) != len(holders) or len(holders) < 3 or None in holders or put["node"] in holders:
             self._report("attachment_reply", event, f"has the holders {holders}")
             return
+        if attachment.last_stored_time >= attachment.last_saved_time:
+            attachment.save_interval = (max(attachment.last_stored_time, put["start"]), event["time"])
         attachment.saved_time, attachment.last_saved_time = min(attachment.saved_time, event["time"]), event["time"]
         attachment.holders = holders
         for holder in holders:
