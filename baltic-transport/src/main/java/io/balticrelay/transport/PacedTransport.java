@@ -55,10 +55,10 @@ public abstract class PacedTransport implements Transport {
   final Security security;
   final Function<ByteBuffer, Frame> frameDecoder;
   final ConnectionTable connections = new ConnectionTable();
-  final StallMeter stalls = new StallMeter();
+  final StallMeter stalls;
   final Downlink downlink = new Downlink();
-  final UplinkEstimator uplink = new UplinkEstimator(connections.getAll(), stalls);
-  private final UplinkProbe uplinkProbe = new UplinkProbe(connections.getAll(), stalls);
+  final UplinkEstimator uplink;
+  private final UplinkProbe uplinkProbe;
   final UplinkScheduler scheduler;
   final TcpPool tcpPool;
   final BirthdayPuncher puncher = new BirthdayPuncher(this);
@@ -80,6 +80,9 @@ public abstract class PacedTransport implements Transport {
     this.network = network;
     this.security = security;
     this.frameDecoder = frameDecoder;
+    stalls = new StallMeter(network);
+    uplink = new UplinkEstimator(connections.getAll(), stalls);
+    uplinkProbe = new UplinkProbe(connections.getAll(), stalls);
     scheduler = new UplinkScheduler(network, uplink);
     tcpPool = new TcpPool(this);
     relays = new RelayTable(network, scheduler);

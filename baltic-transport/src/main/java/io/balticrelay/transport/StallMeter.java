@@ -14,10 +14,45 @@ final class StallMeter {
   /** A stall counts in its own period and in the next. */
   private static final long PERIOD_MICROS = 2_000_000;
 
+  private static final long SAMPLE_MICROS = 50_000;
+
+  private final Network network;
+  private long sampleDueMicros = DeadlineTimer.NEVER;
+  private long samplingEndMicros = Long.MIN_VALUE;
   private long periodIndex;
   private long periodMaxMicros;
   private long previousMaxMicros;
   private long longStallEndMicros = Long.MIN_VALUE;
+
+  StallMeter(Network network) {
+    this.network = network;
+  }
+
+  /**
+   * Runs a timer until {@code endMicros}. A process whose packets need no prompt acknowledgement
+   * has no other timer whose lateness would show a stall.
+   */
+  void sampleUntil(long endMicros) {
+    samplingEndMicros = Math.max(samplingEndMicros, endMicros);
+    if (sampleDueMicros == DeadlineTimer.NEVER) {
+      takeSample();
+    }
+  }
+
+  /** Records a stall whose end other events have seen before the sampling timer. */
+  void recordOverdueSample(long nowMicros) {
+    recordLateness(nowMicros - sampleDueMicros, nowMicros);
+  }
+
+  private void takeSample() {
+    long nowMicros = network.getTimeMicros();
+    recordOverdueSample(nowMicros);
+    sampleDueMicros = DeadlineTimer.NEVER;
+    if (nowMicros < samplingEndMicros) {
+      sampleDueMicros = nowMicros + SAMPLE_MICROS;
+      network.scheduleTask(SAMPLE_MICROS, this::takeSample);
+    }
+  }
 
   void recordLateness(long latenessMicros, long nowMicros) {
     if (latenessMicros >= MIN_STALL_MICROS) {

@@ -39,7 +39,6 @@ final class UdpMonitor {
   private static final long MAX_QUEUED_RATE = 125_000;
 
   private static final long LONG_QUEUE_MICROS = 100_000;
-  private static final long STALL_SAMPLE_MICROS = 50_000;
   private static final int MIN_PADDING_COUNT = 100;
   private static final int MAX_PADDING_COUNT = 350;
   private static final long CONNECT_TIMEOUT_MICROS = 5_000_000;
@@ -193,21 +192,8 @@ final class UdpMonitor {
         startTrial(address, isUpload, Math.max(1, peakRate), nowMicros);
       }
     } else if (impairedCount > 0) {
-      measureStalls(nowMicros + PERIOD_MICROS, nowMicros);
+      transport.stalls.sampleUntil(nowMicros + PERIOD_MICROS);
     }
-  }
-
-  /** A receiver may have no other timer whose lateness would show a stall. */
-  private void measureStalls(long endMicros, long startMicros) {
-    transport.network.scheduleTask(
-        STALL_SAMPLE_MICROS,
-        () -> {
-          long nowMicros = transport.network.getTimeMicros();
-          transport.stalls.recordLateness(nowMicros - startMicros - STALL_SAMPLE_MICROS, nowMicros);
-          if (nowMicros < endMicros) {
-            measureStalls(endMicros, nowMicros);
-          }
-        });
   }
 
   /** The protocol closes the connections that fall silent, and dials anew. */

@@ -20,6 +20,7 @@ import java.util.List;
  *
  * <p>A shortage of CPU time also delays all connections. The recent stall of this process is
  * therefore subtracted from the queue, and a capacity that was measured in a stall expires soon.
+ * Stalls are sampled from the first sign of a queue, because no other timer may be running.
  */
 final class UplinkEstimator {
   private static final long SAMPLE_MICROS = 200_000;
@@ -58,6 +59,14 @@ final class UplinkEstimator {
   private static final long STALLED_CAPACITY_EXPIRY_MICROS = 3_000_000;
   private static final long DRAIN_CHECK_MICROS = 1_500_000;
 
+  /**
+   * An uplink that carries this multiple of its saturated rate without a queue was not full. Stalls
+   * of the peers cause such a measurement, which also expires soon.
+   */
+  private static final int REFUTING_FACTOR = 2;
+
+  private static final long STALL_SAMPLING_MICROS = 1_000_000;
+
   /** A process that sends little has few timers, and so notices only some of its stalls. */
   private static final long STALL_MEMORY_MICROS = 10_000_000;
 
@@ -70,6 +79,7 @@ final class UplinkEstimator {
   private int saturatedCount;
   private long saturatedMicros;
   private long relayedMicros = Long.MIN_VALUE;
+  private long saturatedRate;
   private long capacity;
   private long capacityExpiryMicros;
   private long rateLimit;
@@ -136,6 +146,12 @@ final class UplinkEstimator {
     if (elapsedMicros < (rateLimit == 0 ? SAMPLE_MICROS / 2 : SAMPLE_MICROS)) {
       return;
     }
+    stalls.recordOverdueSample(nowMicros);
+    // The previous sample's time counts, because a stall may have delayed this one.
+    if (sampleStartMicros - saturatedMicros <= STALLED_CAPACITY_EXPIRY_MICROS
+        && stalls.hasLongStallSince(saturatedMicros - STALL_MEMORY_MICROS)) {
+      capacityExpiryMicros = STALLED_CAPACITY_EXPIRY_MICROS;
+    }
     Sample sample = collectSample(nowMicros);
     // A full uplink drops the same part of the untracked bytes, which are most of a relay's.
     double deliveredFraction =
@@ -165,6 +181,9 @@ final class UplinkEstimator {
     rebaseForeignDelay(nowMicros);
     boolean isPoliced = isLoaded && isConclusive && 2 * sample.lossyCount > sample.measuredCount;
     saturatedCount = queueMicros >= SATURATED_QUEUE_MICROS || isPoliced ? saturatedCount + 1 : 0;
+    if (saturatedCount > 0) {
+      stalls.sampleUntil(nowMicros + STALL_SAMPLING_MICROS);
+    }
     boolean isSaturated = saturatedCount >= (rateLimit > 0 ? 1 : 2);
     updateLimit(isSaturated, nowMicros);
 
@@ -294,6 +313,7 @@ final class UplinkEstimator {
       capacityExpiryMicros = CAPACITY_EXPIRY_MICROS;
       limitedCount = rateLimit == 0 ? 1 : Math.min(limitedCount + 1, RATE_SAMPLE_COUNT);
       capacity = getAverageRate(limitedCount);
+      saturatedRate = capacity;
       drainStartCapacity = Math.max(drainStartCapacity, capacity);
       double gain =
           Math.max(MIN_GAIN, 1 + (double) (TARGET_QUEUE_MICROS - queueMicros) / DRAIN_MICROS);
@@ -301,8 +321,7 @@ final class UplinkEstimator {
       return;
     }
     long ageMicros = nowMicros - saturatedMicros;
-    if (ageMicros <= STALLED_CAPACITY_EXPIRY_MICROS
-        && stalls.hasLongStallSince(saturatedMicros - STALL_MEMORY_MICROS)) {
+    if (capacity > REFUTING_FACTOR * saturatedRate) {
       capacityExpiryMicros = STALLED_CAPACITY_EXPIRY_MICROS;
     }
     capacity =

@@ -55,6 +55,7 @@ final class VirtualHost implements Network, Network.Socket, Transport.Listener {
 
   int stallPeriodMillis = 1;
   long sentPacketCount;
+  private long stallEndMicros;
   private final VirtualClock clock;
   private final long clockOffsetMicros;
   private final PacketCodec codec = new PacketCodec();
@@ -133,6 +134,11 @@ final class VirtualHost implements Network, Network.Socket, Transport.Listener {
                 () -> target.runAfterStall(() -> target.receiveBytes(bytes, source))));
   }
 
+  /** Delays the timers that are due in the next {@code durationMillis}, also those already set. */
+  void stallTimers(int durationMillis) {
+    stallEndMicros = clock.nowMicros + 1000L * durationMillis;
+  }
+
   private long getStallMicros(long delayMicros) {
     return Math.max(
         0, 1000L * stallMillis - (getTimeMicros() + delayMicros) % (1000L * stallPeriodMillis));
@@ -153,7 +159,18 @@ final class VirtualHost implements Network, Network.Socket, Transport.Listener {
 
   @Override
   public Scheduler.Cancellable scheduleTask(long delayMicros, Runnable task) {
-    return clock.scheduleTask(delayMicros + getStallMicros(delayMicros), task);
+    Scheduler.Cancellable[] timer = new Scheduler.Cancellable[1];
+    timer[0] =
+        clock.scheduleTask(
+            delayMicros + getStallMicros(delayMicros),
+            () -> {
+              if (clock.nowMicros < stallEndMicros) {
+                timer[0] = clock.scheduleTask(stallEndMicros - clock.nowMicros, task);
+              } else {
+                task.run();
+              }
+            });
+    return () -> timer[0].cancel();
   }
 
   @Override
