@@ -49,6 +49,40 @@ class PushBatchTest {
   }
 
   @Test
+  void forwarderSharesSyncsUnlessItsChannelHasPriority() {
+    FakeDevice forwarder = phone;
+    phone = fleet.addFollower(DeviceClass.PHONE);
+    fleet.linkDevices(phone, forwarder);
+    fleet.advanceTime(10_000);
+
+    assertThat(countSyncs(forwarder)).isBetween(POST_COUNT / 5, POST_COUNT / 4);
+
+    forwarder.service.setPriority(FakeFleet.CHANNEL, FetchPriority.HIGH);
+    fleet.advanceTime(2_000);
+
+    assertThat(countSyncs(forwarder)).isGreaterThanOrEqualTo(POST_COUNT - 2);
+  }
+
+  @Test
+  void postsWhoseSyncsOverlapShareARange() {
+    FakeDevice holder = fleet.devices.get(1);
+    long previousCount = holder.getCounter("gossip_received");
+
+    for (int index = 0; index < 20; index++) {
+      author.postMessage();
+      fleet.advanceTime(1);
+    }
+    fleet.advanceTime(MAX_PROMPT_MILLIS);
+
+    assertThat(holder.getLog().getPostIds()).hasSize(20);
+    assertThat(
+            holder.getCounter("gossip_received")
+                - previousCount
+                - holder.getCounter("gossip_duplicates"))
+        .isEqualTo(2);
+  }
+
+  @Test
   void firstPushAfterAPauseDoesNotWait() {
     for (int index = 0; index < 10; index++) {
       long postId = author.postMessage();
@@ -74,6 +108,17 @@ class PushBatchTest {
       crew.advanceTime(MAX_PROMPT_MILLIS);
       assertThat(devices.get(1).getHolders(postId)).hasSize(3);
     }
+  }
+
+  /** Posts every 10 ms, and returns the number of syncs that this causes on {@code device}. */
+  private int countSyncs(FakeDevice device) {
+    device.store.syncCount = 0;
+    for (int index = 0; index < POST_COUNT; index++) {
+      author.postMessage();
+      fleet.advanceTime(10);
+    }
+    fleet.advanceTime(MAX_PROMPT_MILLIS);
+    return device.store.syncCount;
   }
 
   /** Posts steadily, and returns the number of milliseconds in which the phone got a push. */
