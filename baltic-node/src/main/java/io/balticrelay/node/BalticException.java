@@ -55,7 +55,9 @@ public final class BalticException extends RuntimeException {
     CLOSED,
     /** The channel already has another digest. */
     DIGEST_ATTACHED,
-    /** Retention has removed messages after the cursor. See {@link #getResumeCursor}. */
+    /**
+     * Retention or an eviction has removed messages after the cursor. See {@link #getResumeCursor}.
+     */
     PRUNED,
     /**
      * Posts from after this device's removal precede readable ones. See {@link #getResumeCursor}.

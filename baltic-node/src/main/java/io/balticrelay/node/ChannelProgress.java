@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param messageCount the durable messages, which is the last offset that a subscription can read;
  *     0 while a start rebuilds the index, or if {@code isLogUnreadable}
- * @param floorOffset the last offset that retention has removed, or 0
+ * @param floorOffset the last offset that retention or an eviction has removed, or 0
  * @param missingCount the messages that are known to exist and are not yet durable here
  * @param heldCount the messages that the device stream holds back for their authors' earlier ones
  * @param unsavedCount the own posts that are not yet saved, and that a loss of this disk may lose

@@ -5,6 +5,7 @@ import static io.balticrelay.node.TestDeployment.encodeText;
 import static io.balticrelay.node.TestDeployment.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.balticrelay.protocol.channel.FetchPriority;
 import io.balticrelay.protocol.membership.MembershipConfig.Reachability;
@@ -87,6 +88,7 @@ class ChannelBudgetTest {
     assertThat(awaitResult(phone.getStatus()).traffic().receivedBytes())
         .isBetween(3_000_000L, 8_000_000L);
     Cursor cursor = awaitResult(phone.subscribe(CHANNEL, Cursor.START).readNext()).get(0).cursor();
+    Cursor deviceCursor = awaitResult(phone.subscribeAll(Cursor.START).readNext()).get(0).cursor();
 
     ids.addAll(0, postMessages(200, 60_000));
     waitUntil(
@@ -96,6 +98,12 @@ class ChannelBudgetTest {
 
     TestDeployment.assertRefused(
         phone.subscribe(CHANNEL, cursor).readNext(), BalticException.Reason.PRUNED);
+    for (Subscription subscription :
+        List.of(phone.subscribe(CHANNEL, cursor), phone.subscribeAll(deviceCursor))) {
+      assertThatThrownBy(() -> awaitResult(subscription.readNext()))
+          .hasMessageContaining("max_bytes or evict")
+          .hasMessageNotContaining("retention");
+    }
     assertThat(awaitResult(phone.syncChannels(TIMEOUT)).isComplete()).isTrue();
     assertThat(
             awaitResult(phone.readHistory(CHANNEL, HistoryQuery.NEWEST.withLimit(5))).isComplete())

@@ -220,7 +220,7 @@ class RepeatedPostTest {
 
   private static void assertKeyConflict(PostReceipt receipt) {
     assertThat(catchThrowable(() -> awaitResult(receipt.stored())))
-        .hasMessageContaining("retention has removed had the same idempotency key");
+        .hasMessageContaining("pruned or evicted message had the same idempotency key");
   }
 
   private static List<String> findCollidingKeys() {

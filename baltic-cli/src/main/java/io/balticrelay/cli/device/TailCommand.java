@@ -21,7 +21,7 @@ import picocli.CommandLine.Parameters;
     description = {
       "Print a channel's messages: offset, author and payload.",
       "Without CHANNEL, print all followed channels, with each author's order kept across them.",
-      "Where retention has removed unread messages, it fails and names the cursor to resume from.",
+      "Where retention or an eviction has removed unread messages, it fails and names the cursor to resume from.",
       "Payloads are shown as UTF-8 with control characters escaped; --json gives the exact bytes in base64."
     },
     footer = {

@@ -228,7 +228,7 @@ public final class PostTracker {
     } else if (reader.hasPrunedKeyConflict(keyHash, postId)) {
       throw new BalticException(
           Reason.KEY_CONFLICT,
-          "a message that retention has removed had the same idempotency key and a different payload");
+          "a pruned or evicted message had the same idempotency key and a different payload");
     }
     return postId;
   }

@@ -9,6 +9,7 @@ import io.balticrelay.store.record.Arrival;
 import io.balticrelay.store.record.StoredMessage;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class ChannelSource implements MessageSource {
   private final String name;
   private final Supplier<ChannelReader> readerSupplier;
+  private final BooleanSupplier isCache;
   private final MessageFactory messageFactory;
   private final ServedOffsets servedOffsets;
   private final Consumer<ChannelReader> startCheck;
@@ -38,6 +40,7 @@ final class ChannelSource implements MessageSource {
   ChannelSource(
       String name,
       Supplier<ChannelReader> readerSupplier,
+      BooleanSupplier isCache,
       MessageFactory messageFactory,
       ServedOffsets servedOffsets,
       Consumer<ChannelReader> startCheck,
@@ -47,6 +50,7 @@ final class ChannelSource implements MessageSource {
     this.streamStart = streamStart;
     this.name = name;
     this.readerSupplier = readerSupplier;
+    this.isCache = isCache;
     this.messageFactory = messageFactory;
     this.servedOffsets = servedOffsets;
     this.startCheck = startCheck;
@@ -105,7 +109,7 @@ final class ChannelSource implements MessageSource {
         boolean isOldLeadingGap =
             isGapNext && afterOffset <= historyEnd && reader.isLeadingGap(afterOffset);
         if (!isAtStart && !isOldLeadingGap) {
-          throw MessageSource.createPrunedException(cursor, resumeCursor);
+          throw MessageSource.createPrunedException(cursor, resumeCursor, isCache.getAsBoolean());
         }
         return new Batch(messages, resumeCursor, Remainder.AVAILABLE);
       }
@@ -114,7 +118,9 @@ final class ChannelSource implements MessageSource {
           && !cursor.isGapMarked()
           && !(historyEnd > 0 && afterOffset == reader.getFloorOffset())) {
         throw MessageSource.createPrunedException(
-            cursor, new Cursor(afterOffset, reader.getPrefixHash(afterOffset)).markGap());
+            cursor,
+            new Cursor(afterOffset, reader.getPrefixHash(afterOffset)).markGap(),
+            isCache.getAsBoolean());
       }
       servedOffsets.recordMessages(name, stored);
       for (StoredMessage message : stored) {

@@ -217,10 +217,10 @@ public final class DeviceStream {
       throws IOException {
     DeviceStreamIndex index = log.getIndex();
     if (cursor.offset() == 0 && !cursor.isStart() && index.getFloor() > 0) {
-      throw MessageSource.createPrunedException(cursor, Cursor.START);
+      throw createFloorException(cursor, names);
     }
     boolean hasSkipped =
-        (cursor.offset() > 0 || cursor.prefixHash() != 0) && checkCursor(log, cursor);
+        (cursor.offset() > 0 || cursor.prefixHash() != 0) && checkCursor(log, names, cursor);
     return selectRecordsAfter(log, names, cursor.offset(), maxCount, hasSkipped);
   }
 
@@ -267,7 +267,8 @@ public final class DeviceStream {
   }
 
   /** Throws unless {@code cursor} is valid. Returns whether its reader has skipped a record. */
-  private boolean checkCursor(DeviceStreamLog log, Cursor cursor) throws IOException {
+  private boolean checkCursor(DeviceStreamLog log, Map<ChannelId, String> names, Cursor cursor)
+      throws IOException {
     DeviceStreamIndex index = log.getIndex();
     boolean isPruned = cursor.offset() > 0 && cursor.offset() <= index.getFloor();
     Integer hash = isPruned ? index.readPrunedHash(cursor.offset()) : null;
@@ -288,7 +289,7 @@ public final class DeviceStream {
     } else if (hash == null) {
       throw MessageSource.createUncheckedCursorException(cursor);
     } else if (isPruned && cursor.offset() < index.getFloor()) {
-      throw MessageSource.createPrunedException(cursor, Cursor.START);
+      throw createFloorException(cursor, names);
     }
     return salt != 0;
   }
@@ -349,7 +350,8 @@ public final class DeviceStream {
           throw MessageSource.createPrunedException(
               cursor,
               new Cursor(
-                  selection.after() + lastIndex + 1, lastHash, countPrunedMessages(selection)));
+                  selection.after() + lastIndex + 1, lastHash, countPrunedMessages(selection)),
+              isCache.test(record.channel()));
         }
       }
       if (stored != null && stored.prefixHash() != record.channelHash()) {
@@ -369,7 +371,8 @@ public final class DeviceStream {
         if (index > 0) {
           return new Batch(messages, end, Remainder.AVAILABLE);
         } else if (!cursor.isGapMarked()) {
-          throw MessageSource.createPrunedException(cursor, cursor.markGap());
+          throw MessageSource.createPrunedException(
+              cursor, cursor.markGap(), isCache.test(record.channel()));
         }
       }
       Cursor next = new Cursor(offset, hash, prunedCount);
@@ -392,6 +395,12 @@ public final class DeviceStream {
     return record.isGap()
         && !reader.isGap(record.offset())
         && !reader.read(record.offset() - 1, 1, Integer.MAX_VALUE).isEmpty();
+  }
+
+  /** The records below the stream's floor are deleted, so any followed channel may be the cause. */
+  private BalticException createFloorException(Cursor cursor, Map<ChannelId, String> names) {
+    return MessageSource.createPrunedException(
+        cursor, Cursor.START, names.keySet().stream().anyMatch(isCache));
   }
 
   private boolean isGap(IndexRecord record) {

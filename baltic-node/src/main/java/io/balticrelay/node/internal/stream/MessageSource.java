@@ -39,14 +39,17 @@ interface MessageSource {
         cause + "; read again from offset 0 and skip the processed messages by channel and id");
   }
 
-  static BalticException createPrunedException(Cursor cursor, Cursor resumeCursor) {
+  /** A cache does not record which of its missing messages had also expired. */
+  static BalticException createPrunedException(
+      Cursor cursor, Cursor resumeCursor, boolean isCache) {
+    String cause =
+        isCache
+            ? "this device's max_bytes or evict has removed or skipped messages after offset "
+                + cursor.offset()
+                + ", which peers keep unless they have expired"
+            : "retention has removed messages after offset " + cursor.offset();
     return new BalticException(
-        Reason.PRUNED,
-        "retention has removed messages after offset "
-            + cursor.offset()
-            + "; resume from cursor "
-            + resumeCursor,
-        resumeCursor);
+        Reason.PRUNED, cause + "; resume from cursor " + resumeCursor, resumeCursor);
   }
 
   /**

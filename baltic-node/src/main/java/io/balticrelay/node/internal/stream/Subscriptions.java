@@ -123,6 +123,7 @@ public final class Subscriptions {
         new ChannelSource(
             name,
             () -> store.getReader(channel),
+            () -> store.isCache(channel),
             messageFactory,
             servedOffsets,
             startCheck,
