@@ -91,6 +91,15 @@ class SocketTransportTest {
     }
   }
 
+  /** The extra TCP port is always the endpoint's own, unlike that with its UDP port's number. */
+  private static Candidate createCandidate(Candidate.Kind kind, TestEndpoint endpoint) {
+    int port =
+        kind == Candidate.Kind.TCP
+            ? endpoint.callOnEventLoop(endpoint.transport::getExtraTcpPort)
+            : endpoint.address.getPort();
+    return new Candidate(kind, new InetSocketAddress(endpoint.address.getAddress(), port));
+  }
+
   private static Connection dialCandidates(TestEndpoint endpoint, Candidate... candidates) {
     return endpoint.callOnEventLoop(() -> endpoint.transport.dialContact(List.of(candidates)));
   }
@@ -274,15 +283,18 @@ class SocketTransportTest {
     UnixOperatingSystemMXBean system =
         (UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
     TestEndpoint stranger =
-        new TestEndpoint(group.next(), TestEndpoint.createKeys(2), new SocketSettings(ANY_PORT));
+        new TestEndpoint(
+            group.next(),
+            TestEndpoint.createKeys(2),
+            new SocketSettings(ANY_PORT, ANY_PORT, () -> null, () -> null, null));
     endpoints.add(stranger);
     List<Connection> attempts = new ArrayList<>();
     long previousCount = system.getOpenFileDescriptorCount();
 
     for (int index = 0; index < 20; index++) {
-      attempts.add(dialCandidates(dialer, new Candidate(kind, acceptor.address)));
+      attempts.add(dialCandidates(dialer, createCandidate(kind, acceptor)));
       takeNext(acceptor.connected);
-      attempts.add(dialCandidates(dialer, new Candidate(kind, stranger.address)));
+      attempts.add(dialCandidates(dialer, createCandidate(kind, stranger)));
       attempts.add(dialCandidates(dialer));
     }
     assertDelivers(dialer, attempts.get(0), acceptor);
