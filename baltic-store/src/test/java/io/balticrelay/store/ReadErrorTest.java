@@ -14,6 +14,7 @@ import io.balticrelay.store.index.Tombstones;
 import io.balticrelay.store.log.CheckSchedule;
 import io.balticrelay.store.segment.SegmentDirectory;
 import io.balticrelay.store.state.DiskOutbox;
+import io.balticrelay.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -415,6 +416,26 @@ class ReadErrorTest extends SmallStoreFixture {
     store.restartStore();
     store.assertDelivered(feed.subList(0, 4));
     assertThat(segment).hasBinaryContent(bytes);
+  }
+
+  @Test
+  @ExpectedFailure("the records from an unreadable sector on are never read again")
+  void recoversUnindexedTailOnceItIsReadableAgain() throws IOException {
+    store.appendSingly(feed.subList(0, 1));
+    Path segment = store.listSegments().getSegmentPath(0);
+    store.appendChain(feed.subList(1, 2));
+    store.disk.unreadablePosition = Files.size(segment);
+    store.appendChain(feed.subList(2, 3));
+    store.restartStore();
+    store.disk.unreadableFile = segment;
+    assertThatThrownBy(store::getLog).hasMessageContaining("Input/output error");
+    store.advanceTime(ReadErrorTimeout.LOSS_DELAY_TICK_COUNT);
+    store.appendSingly(TestMessage.createTimedFeed(TestMessage.BOB, 1));
+
+    store.disk.unreadableFile = null;
+    store.restartStore();
+
+    assertThat(store.getLog().getMessageCount()).isEqualTo(4);
   }
 
   @Test

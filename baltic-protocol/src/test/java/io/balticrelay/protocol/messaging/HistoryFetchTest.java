@@ -14,6 +14,7 @@ import io.balticrelay.protocol.reconciliation.SetStepFrame;
 import io.balticrelay.protocol.retention.FloorResponse;
 import io.balticrelay.protocol.wire.Frame;
 import io.balticrelay.protocol.wire.WireWriter;
+import io.balticrelay.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -207,6 +208,12 @@ class HistoryFetchTest extends RetentionFleet {
   @Test
   void takesNoFloorOfOnePeerWhileAResponseArrivesSlowly() {
     assertFloorIsTakenOnlyAfterFailure(false, 40, 5_000);
+  }
+
+  @Test
+  @ExpectedFailure("a response below 16 kbit/s does not keep its source's offer")
+  void takesNoFloorOfOnePeerWhileAResponseArrivesAt8KbitPerSecond() {
+    assertFloorIsTakenOnlyAfterFailure(false, 120, 1_000);
   }
 
   private void assertFloorIsTakenOnlyAfterFailure(

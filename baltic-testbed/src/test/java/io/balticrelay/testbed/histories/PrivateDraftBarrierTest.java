@@ -7,6 +7,7 @@ import io.balticrelay.node.Message;
 import io.balticrelay.node.PostReceipt;
 import io.balticrelay.node.Subscription;
 import io.balticrelay.testbed.workload.Event;
+import io.balticrelay.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -114,6 +115,19 @@ class PrivateDraftBarrierTest {
 
   @Test
   void repeatedShortConnectionsSaveAnOpenPostAfterTheBarrierTimeout() {
+    saveOpenPostInShortConnections();
+  }
+
+  @Test
+  @ExpectedFailure("the saved post depends on a private draft that only its author has")
+  void deviceStreamDeliversOpenPostThatWasSavedAfterTheBarrierTimeout() {
+    saveOpenPostInShortConnections();
+    world.runFor(SETTLE_MILLIS);
+
+    assertThat(readDeviceTexts()).contains("open2");
+  }
+
+  private void saveOpenPostInShortConnections() {
     author.setDisconnected(true);
     postText(channel, "private1");
     PostReceipt receipt = postText("open", "open2");

@@ -58,6 +58,24 @@ class PrivateKeyDurabilityTest extends PrivateChannelFixture {
   }
 
   @Test
+  void memberGetsTheKeyAfterTheSuccessorThatAddedItIsKilled() throws IOException {
+    addMember(member);
+    followChannel(member);
+    saveText(creator, "first");
+    appointAdministrator(member);
+    world.runFor(SETTLE_MILLIS);
+
+    world.awaitResult(member.getNode().addChannelMember(channel, newcomer.id));
+    for (int millis = 0; millis < SETTLE_MILLIS && !isMemberAtCreator(newcomer); millis++) {
+      world.runFor(1);
+    }
+    member.killProcess();
+    followChannel(newcomer);
+
+    assertThat(readTexts(newcomer)).containsExactly("first");
+  }
+
+  @Test
   void postIsSavedOnlyOnceAnotherMemberCanGetItsKey() throws IOException {
     member = enrollOfflineDevice();
     addWithoutCredential(member);
@@ -657,6 +675,13 @@ class PrivateKeyDurabilityTest extends PrivateChannelFixture {
 
     assertThat(readTexts(newcomer)).containsExactly("first", "secret");
     assertThat(readTexts(creator)).containsExactly("first");
+  }
+
+  private boolean isMemberAtCreator(Device device) {
+    return world
+        .awaitResult(creator.getNode().getChannelMembers(channel))
+        .members()
+        .contains(device.id);
   }
 
   private void addWithoutCredential(Device device) {

@@ -13,9 +13,11 @@ import io.balticrelay.testbed.workload.AccessLink;
 import io.balticrelay.testbed.workload.Event;
 import io.balticrelay.testbed.workload.LinkQueue;
 import io.balticrelay.testbed.workload.Micros;
+import io.balticrelay.testing.ExpectedFailure;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -32,6 +34,17 @@ class SaturatedUplinkTest {
   @ParameterizedTest
   @CsvSource({"0, SYMMETRIC", "7, CONE", "7, SYMMETRIC"})
   void catchesUpWithinSixtySeconds(int uploadStartSeconds, NatType natType) {
+    assertCatchesUp(uploadStartSeconds, natType, 40_000);
+  }
+
+  /** The downlink needs 34 s for this backlog. */
+  @Test
+  @ExpectedFailure("the reorder buffer limits a path with a round trip of seconds to 13 Mbit/s")
+  void catchesUpOnALargeBacklogWithinSixtySeconds() {
+    assertCatchesUp(0, NatType.CONE, 80_000);
+  }
+
+  private static void assertCatchesUp(int uploadStartSeconds, NatType natType, int messageCount) {
     Scenario scenario = new Scenario("saturated uplink", 1, 70);
     scenario.addLaptop(NatType.PUBLIC, CREW);
     scenario.addLaptop(NatType.PUBLIC, CREW);
@@ -39,7 +52,7 @@ class SaturatedUplinkTest {
         IntStream.range(0, 8).mapToObj(index -> scenario.addLaptop(NatType.CONE, CREW)).toList();
     AccessLink link = new AccessLink(20, 1, 25, 0.1, 3_000);
     int phoneIndex = scenario.addDevice(DeviceClass.PHONE, natType, link, false, CREW);
-    scenario.addHistory(CREW, laptops, 5_000);
+    scenario.addHistory(CREW, laptops, messageCount / laptops.size());
     scenario.addOnline(5, phoneIndex, Event.Disk.INTACT);
     SimulationOptions options = SimulationOptions.DEFAULT.withWarmUpMicros(30 * Micros.SECOND);
     try (Simulation simulation = new Simulation(scenario.build(), options)) {
@@ -59,7 +72,7 @@ class SaturatedUplinkTest {
       }
 
       assertThat(phone.getMessaging().getChannelStatus(ChannelId.fromName(CREW)).messageCount())
-          .isEqualTo(40_000);
+          .isEqualTo(messageCount);
     }
   }
 }
