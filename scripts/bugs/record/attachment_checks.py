@@ -94,9 +94,9 @@ class AttachmentChecks:
             elif attachment.saved_time < event["start"] and not self._may_be_saved_again(attachment, event):
                 if checker.has_condition(event["node"], "disk_error", event["start"], event["time"]):
                     checker.excuses["attachment_stored_during_disk_error"] += 1
-                elif not event.get("is_final") and self._may_have_lost_receipts(attachment, event):
-                    checker.excuses["attachment_receipts_not_written"] += 1
-                else:
+                elif not event.get("is_final") and self._is_save_unrecorded(attachment, event):
+                    self._report("saved_understated", event, "is `stored` again, because its author could not record the save")
+                elif not checker.precedes_power_loss(event["disk"], attachment.save_interval[1], event["time"]):
                     self._report("attachment_reply", event, f"is stored; it was saved at {attachment.saved_time}")
             elif event.get("is_final") and self._is_intact(attachment, put["disk"], event["time"]):
                 self._report("attachment_never_saved", event, "is stored")
@@ -109,11 +109,11 @@ class AttachmentChecks:
         )
         return is_state_lost or any(self._checker.revocation_times.get(holder, math.inf) < event["time"] for holder in attachment.holders)
 
-    def _may_have_lost_receipts(self, attachment: Attachment, event: Event) -> bool:
-        """Returns whether the author has restarted since a save whose record it could not write or sync."""
+    def _is_save_unrecorded(self, attachment: Attachment, event: Event) -> bool:
+        """Returns whether the author has restarted since a save whose record it could not write."""
         checker, node, (start, end) = self._checker, event["node"], attachment.save_interval
         is_unwritable = any(checker.has_condition(node, condition, start, end) for condition in ("disk_error", "full_disk"))
-        return bool(is_unwritable and not checker.is_running(node, end, event["time"]) or checker.precedes_power_loss(event["disk"], end, event["time"]))
+        return bool(is_unwritable and not checker.is_running(node, end, event["time"]))
 
     def _add_holders(self, attachment: Attachment, event: Event) -> None:
         checker, put = self._checker, attachment.put

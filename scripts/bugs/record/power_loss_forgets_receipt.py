@@ -1,11 +1,12 @@
 #!/usr/bin/env python3
-"""An author loses power just after its post was reported as saved; the post is then `stored`, and must still be on three holders.
+"""An author loses power just after its post was reported as saved; the post is then `stored` until its holders have acknowledged it again.
 
-Kind: loss
+Kind: wrong answer
 Trigger: ordinary fault
-Promise: 1, S1, S4
-Got: no failure. SaveTracker syncs the record of a save up to 1 s after it reports it, so the state can fall back to `stored`, as in seed 394002
-of run_load.py. This script requires that such a post had been saved: each holder has it after a power loss of its own.
+Promise: S15
+Got: `stored` after 5 of 5 restarts, as in seed 394002 of run_load.py. Each post had been saved: its holders had it after power losses of their own.
+Cause: SaveTracker syncs the record of a save up to 1 s after it reports the save.
+Fix: Sync it first, which adds one sync to each wait for `saved`.
 """
 
 from __future__ import annotations
@@ -53,7 +54,9 @@ def run_power_loss_forgets_receipt(lab: Lab) -> str:
             for node in nodes:
                 node.set_online(True)
             wait_for_condition(partial(has_state, author, post_id, "saved"), f"{texts[-1]} is saved again")
-        return f"all four devices have all {len(texts)} saved posts; the last was `stored` after {stored_count} of {ROUND_COUNT} restarts"
+        summary = f"all four devices have all {len(texts)} saved posts; the last was `stored` after {stored_count} of {ROUND_COUNT} restarts"
+        require_promise(stored_count == 0, summary)
+        return summary
     finally:
         for node, volume in zip(nodes, volumes):
             node.kill_process()
