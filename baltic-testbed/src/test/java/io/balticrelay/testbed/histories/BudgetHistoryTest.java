@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -237,6 +238,52 @@ class BudgetHistoryTest {
 
   @Test
   void unfollowedOnDemandChannelWithUnsavedPostCanBeRecruited() {
+    ModelPost post = postOnDemandWithTwoHolders();
+
+    phone.application.unfollowChannel(channel);
+    world.runFor(60_000);
+
+    assertThat(post.savedMillis).isNotEqualTo(ModelPost.NEVER);
+  }
+
+  @Test
+  void unfollowedCacheRefusesRecruitment() {
+    postAndRead(author, 1, phone);
+    phone.application.limitChannel(channel, MAX_BYTES);
+    world.runFor(60_000);
+    phone.application.limitChannel(channel, 0);
+    ModelPost post = postOnDemandWithTwoHolders();
+
+    phone.application.unfollowChannel(channel);
+
+    assertPhoneRefusesRecruitment(post);
+  }
+
+  @Test
+  void evictingDeviceRefusesRecruitment() {
+    ModelPost post = postOnDemandWithTwoHolders();
+
+    phone.application.evictChannel(channel);
+
+    assertPhoneRefusesRecruitment(post);
+  }
+
+  @Test
+  void deviceWithDelayedOnDemandFollowRefusesRecruitment() {
+    ModelPost post = postOnDemandWithTwoHolders();
+    phone.closeProcess();
+
+    phone.hasDiskFault = true;
+    phone.isUnreadable = path -> path.toString().matches(".*/channel-\\w+/state");
+    phone.bringOnline();
+    world.runFor(1_000);
+    phone.isUnreadable = path -> false;
+
+    assertPhoneRefusesRecruitment(post);
+  }
+
+  /** Leaves the phone and the author with one unsaved post each, and returns the author's. */
+  private ModelPost postOnDemandWithTwoHolders() {
     List.of(4, 5).forEach(index -> world.devices.get(index).closeProcess());
     author.application.followChannel(channel, FetchPriority.ON_DEMAND, 0);
     phone.application.followChannel(channel, FetchPriority.ON_DEMAND, 0);
@@ -244,12 +291,18 @@ class BudgetHistoryTest {
     postAndRead(phone, 1, phone);
     postAndRead(author, 1, author);
     world.runFor(60_000);
-    assertThat(world.posts).allMatch(post -> post.savedMillis == ModelPost.NEVER);
+    List<ModelPost> posts = world.posts.subList(world.posts.size() - 2, world.posts.size());
+    assertThat(posts).allMatch(post -> post.savedMillis == ModelPost.NEVER);
+    return posts.get(1);
+  }
 
-    phone.application.unfollowChannel(channel);
+  private void assertPhoneRefusesRecruitment(ModelPost post) {
     world.runFor(60_000);
 
-    assertThat(world.posts.get(1).savedMillis).isNotEqualTo(ModelPost.NEVER);
+    Map<String, Long> counters = world.awaitResult(phone.getNode().getStatus()).counters();
+    assertThat(counters.get("replicas_accepted")).isZero();
+    assertThat(counters.get("replicas_refused")).isPositive();
+    assertThat(post.savedMillis).isEqualTo(ModelPost.NEVER);
   }
 
   private ModelChannel followOtherChannel() {
