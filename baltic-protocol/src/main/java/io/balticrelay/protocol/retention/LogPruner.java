@@ -27,6 +27,9 @@ public final class LogPruner {
   /** Leaves the first seconds online to catch-up, which also brings any newer policy. */
   private static final int START_DELAY_TICK_COUNT = 15;
 
+  /** The time in which the carriers find a member that has returned, and compare its policy. */
+  private static final int MIN_ONLINE_MILLIS = 10_000;
+
   /** The wait for the neighbors' clocks. */
   private static final int ANSWER_TICK_COUNT = 2;
 
@@ -64,6 +67,9 @@ public final class LogPruner {
     /** Returns whether the protocol has the log of {@code channel} open. */
     boolean isOpen(ChannelId channel);
 
+    /** Returns whether the device keeps links in {@code channel}. */
+    boolean isCarried(ChannelId channel);
+
     /** Returns whether a peer may have a statement of {@code channel} that is not compared yet. */
     boolean hasUncomparedPeer(ChannelId channel);
 
@@ -78,7 +84,7 @@ public final class LogPruner {
     this.clock = new HoldingClock(context);
     context.setPolicySource(
         channel ->
-            hasLog(channel) && !host.hasUncomparedPeer(channel)
+            hasLog(channel) && !mayLackPolicy(channel)
                 ? RetentionPolicy.findStatement(new StatementSet(channel, context))
                 : null);
     scheduleChecks();
@@ -86,6 +92,14 @@ public final class LogPruner {
 
   private boolean hasLog(ChannelId channel) {
     return host.isOpen(channel) || store.listLogs().contains(channel);
+  }
+
+  /** Returns whether a reachable member may have a newer policy than the log of {@code channel}. */
+  private boolean mayLackPolicy(ChannelId channel) {
+    context.getOnlinePeriod().updateState();
+    return context.getOnlinePeriod().getDurationMillis() < MIN_ONLINE_MILLIS
+        || host.hasUncomparedPeer(channel)
+        || (host.isCarried(channel) && !context.getOverlay().isSettled(channel));
   }
 
   private void scheduleChecks() {

@@ -15,6 +15,9 @@ import io.balticrelay.protocol.channel.FetchPriority;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.Credential;
 import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.membership.Search;
+import io.balticrelay.protocol.replication.RecruitFrame;
+import io.balticrelay.protocol.wire.Frame;
 import io.balticrelay.testbed.workload.AccessLink;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -312,6 +315,59 @@ class AttachmentSavingTest extends AttachmentFixture {
     restartDevicesAfter(TimeUnit.DAYS.toMillis(2));
 
     assertThat(listPinningDevices()).hasSize(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void memberThatHasJustReturnedSuppliesNoStalePolicy(boolean isArchive) throws IOException {
+    Device stale = extendRetentionWithoutOneMember(isArchive);
+
+    // The holders ask from 15 s to 25 s after their start.
+    listBystanders(List.of(stale)).forEach(Device::bringOnline);
+    world.runFor(21_000);
+    stale.bringOnline();
+    world.runFor(4_000);
+    author.bringOnline();
+    world.runFor(60_000);
+
+    assertThat(listPinningDevices()).hasSize(3);
+  }
+
+  @Test
+  void memberWhoseDiscoveryIsIncompleteSuppliesNoStalePolicy() throws IOException {
+    Device stale = extendRetentionWithoutOneMember(false);
+    // A refusal in a channel that nobody carries has no effect, and so stands for a lost search.
+    Frame ignored = new RecruitFrame(ChannelId.fromName("other"), 0, RecruitFrame.Kind.REFUSAL);
+    world.frameRewriters.put(stale, frame -> frame instanceof Search ? ignored : frame);
+
+    listBystanders(List.of()).forEach(Device::bringOnline);
+    world.runFor(26_000);
+    world.frameRewriters.clear();
+    author.bringOnline();
+    world.runFor(60_000);
+
+    assertThat(listPinningDevices()).hasSize(3);
+  }
+
+  /**
+   * Stops all devices for longer than the first period. Returns a member with the log that has only
+   * that policy. No holder has the log, and only the author has the extension.
+   */
+  private Device extendRetentionWithoutOneMember(boolean isArchive) throws IOException {
+    startDevices(6);
+    Device stale = listBystanders(awaitHolders(putContent(createContent(PHOTO_BYTES)))).get(0);
+    world.awaitResult(stale.getNode().followChannel(CHANNEL));
+    applyRetention(1, 1);
+    world.runFor(10_000);
+    if (isArchive) {
+      world.awaitResult(stale.getNode().unfollowChannel(CHANNEL));
+    }
+    restartDevicesAfter(0);
+    stale.closeProcess();
+    applyRetention(30, 2);
+    world.devices.stream().filter(Device::hasProcess).forEach(Device::closeProcess);
+    world.runFor(TimeUnit.DAYS.toMillis(2));
+    return stale;
   }
 
   private void applyRetention(int dayCount, long version) {
