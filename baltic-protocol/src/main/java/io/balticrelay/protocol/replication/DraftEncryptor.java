@@ -78,6 +78,19 @@ final class DraftEncryptor {
       return;
     }
     rewriter.rewriteDrafts(drafts, maxCount, this::encryptDraft);
+    if (rewriter.isSyncing()) {
+      keyDeadlineMillis = -1;
+    } else if (!checkKeyDeadline()) {
+      // The key's epoch may be about to become durable.
+      retryTimer.scheduleWithin(KEY_POLL_MILLIS);
+    }
+  }
+
+  /** Starts {@link #KEY_TIMEOUT_MILLIS} unless it is running, and returns whether it has passed. */
+  private boolean checkKeyDeadline() {
+    long nowMillis = context.getTimeMillis();
+    keyDeadlineMillis = keyDeadlineMillis < 0 ? nowMillis + KEY_TIMEOUT_MILLIS : keyDeadlineMillis;
+    return nowMillis >= keyDeadlineMillis;
   }
 
   private @Nullable Post encryptDraft(Post draft) {
@@ -98,9 +111,7 @@ final class DraftEncryptor {
     if (spreadStatements.equals(required)) {
       return true;
     }
-    long nowMillis = context.getTimeMillis();
-    keyDeadlineMillis = keyDeadlineMillis < 0 ? nowMillis + KEY_TIMEOUT_MILLIS : keyDeadlineMillis;
-    boolean isLate = nowMillis >= keyDeadlineMillis;
+    boolean isLate = checkKeyDeadline();
     if (required != null
         && (isLate || channel.getPeers().isEmpty() || hasPeerWithSameStatements())) {
       spreadStatements = required;

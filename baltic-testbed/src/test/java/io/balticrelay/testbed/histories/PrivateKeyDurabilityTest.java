@@ -835,6 +835,42 @@ class PrivateKeyDurabilityTest extends PrivateChannelFixture {
     assertThat(world.awaitResult(creator.getNode().getStoredPosts())).hasSize(1);
   }
 
+  @Test
+  void powerLossThatKeepsOnlyTheCiphertextOfADraftLosesNoPost() throws IOException {
+    saveSecretAfterARemoval();
+    addMember(newcomer);
+    member.setDisconnected(true);
+    String longText = "x".repeat(4_000);
+    world.awaitResult(postText(member, longText).stored());
+    world.awaitResult(creator.getNode().removeChannelMember(channel, newcomer.id));
+    world.runFor(SETTLE_MILLIS);
+    Path store = member.directory.resolve("store");
+    Path syncedStore = world.directory.resolve("synced");
+    Device.copyTree(store, syncedStore);
+    Path outbox = store.resolve("outbox");
+    long draftBytes = Files.size(outbox);
+
+    // The member learns of the removal, declares an epoch and encrypts the draft under it.
+    member.setDisconnected(false);
+    long deadlineMillis = world.getTimeMillis() + SETTLE_MILLIS;
+    while (Files.size(outbox) < draftBytes + longText.length()) {
+      assertThat(world.getTimeMillis()).isLessThan(deadlineMillis);
+      world.engine.runUntil(world.engine.getTimeMicros() + 20, () -> {});
+    }
+    member.host.setReachable(false);
+    member.killProcess();
+    Files.copy(outbox, syncedStore.resolve("outbox"), StandardCopyOption.REPLACE_EXISTING);
+    Device.copyTree(syncedStore, store);
+    member.syncStoreFiles();
+    // With the creator's new epoch, the member has no reason to derive its own again.
+    saveText(creator, "second");
+    member.bringOnline();
+    world.runFor(SETTLE_MILLIS);
+    saveText(member, "third");
+
+    assertThat(readTexts(creator)).containsExactly("secret", "second", longText, "third");
+  }
+
   private Path storeDraftAndCopyDirectory() throws IOException {
     addMember(member);
     addMember(newcomer);

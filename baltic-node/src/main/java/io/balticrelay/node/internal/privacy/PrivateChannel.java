@@ -533,9 +533,9 @@ public final class PrivateChannel {
   }
 
   /**
-   * Returns {@code draft} under the current key, or null after a failure or during a {@link
-   * CredentialGrantDelay}. An author that has been removed since it stored the draft encrypts it
-   * for the remaining members.
+   * Returns {@code draft} under the current key, or null after a failure, until the epoch is
+   * durable, or during a {@link CredentialGrantDelay}. An author that has been removed since it
+   * stored the draft encrypts it for the remaining members.
    */
   @Nullable Post encryptDraft(Post draft) {
     onRosterChecked();
@@ -543,8 +543,12 @@ public final class PrivateChannel {
       return null;
     }
     KeyEpoch epoch = tryTask(this::rotateKeyIfNeeded) ? keyRing.findCurrentEpoch() : null;
+    // The ciphertext replaces the draft, so it must not outlive its epoch in a power loss.
+    if (epoch == null || !copy.isDurable(epoch.statement())) {
+      return null;
+    }
     byte[] plaintext = crypto.openDraft(draft);
-    if (epoch == null || plaintext == null) {
+    if (plaintext == null) {
       return null;
     }
     MessageHeader header = Objects.requireNonNull(draft.header());

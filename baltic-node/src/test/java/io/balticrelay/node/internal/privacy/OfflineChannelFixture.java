@@ -33,6 +33,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -68,8 +69,15 @@ public abstract class OfflineChannelFixture {
   public Post encryptPost(NodeEngine author) {
     PrivateChannel target = getChannel(author);
     Post post = new Post(1, new MessageHeader(1, 1, List.of()), ByteBuffer.allocate(1));
-    return awaitResult(
-        author.calls.supplyResult(() -> target.encryptDraft(target.sealDraft(post))));
+    Post draft = awaitResult(author.calls.supplyResult(() -> target.sealDraft(post)));
+    AtomicReference<Post> encrypted = new AtomicReference<>();
+    // Null until the epoch is durable.
+    waitUntil(
+        () -> {
+          encrypted.set(awaitResult(author.calls.supplyResult(() -> target.encryptDraft(draft))));
+          return encrypted.get() != null;
+        });
+    return encrypted.get();
   }
 
   List<Long> awaitRequiredStatements(NodeEngine author) {
