@@ -15,7 +15,7 @@ Commit 9148f9ff differs from 93997efc in one product file, `HolePuncher`.
 | 120 with power losses, from 2000093600000; 100 with budgets, from 3000093700000 | 93997efc | None |
 
 Both failures are a `forgotten_backlog` that the model should not report. In the first, a device was `behind` while it repaired a message; the model now knows that case.
-In the second, it was behind on a lost message of an author, and became current 0.8 s after that author's revocation, as `docs/catch-up.md` says. **The model still lacks that case.**
+In the second, it was behind on a lost message of an author, and became current 0.8 s after that author's revocation, as `docs/catch-up.md` says. The model now excuses that for 2 s after the device has learned the revocation of an author whose post it lacks.
 A first start of seeds 93100000 to 93100008 ended in its setup, because the copied build lacked a fixture.
 
 ## Fixed scripts

@@ -27,6 +27,9 @@ final class Application {
   /** A post that was saved more recently may be a live message in flight, and no backlog. */
   private static final int IN_FLIGHT_MILLIS = 5_000;
 
+  /** The node drops evidence at its next maintenance, and the next poll sees that. */
+  private static final int EVIDENCE_EXPIRY_MILLIS = 1_000 + POLL_INTERVAL_MILLIS;
+
   final StreamReader deviceReader;
 
   private final World world;
@@ -76,6 +79,15 @@ final class Application {
     channelReaders.values().forEach(StreamReader::resumeAfterDiskFault);
     interruptedPosts.forEach(this::awaitSaved);
     interruptedPosts.clear();
+  }
+
+  /** A revocation ends the evidence of its author's messages; see docs/catch-up.md. */
+  void onMemberRevoked(MemberId member) {
+    for (ModelPost post : world.posts) {
+      if (post.author.id.equals(member) && !device.store.offsets.containsKey(post.index)) {
+        device.getFollowing(post.channel).lackedAuthorRevokedMillis = world.getTimeMillis();
+      }
+    }
   }
 
   void onProcessEnding() {
@@ -353,6 +365,7 @@ final class Application {
       if (following.behindMessageCount == progress.messageCount()
           && following.highestSinceMillis == 0
           && !following.isPaused
+          && following.lackedAuthorRevokedMillis < world.getTimeMillis() - EVIDENCE_EXPIRY_MILLIS
           && channel.posts.stream().noneMatch(device::mayHaveRemoved)) {
         world.reportViolation(
             "forgotten_backlog",

@@ -151,6 +151,7 @@ final class Device {
                   @Override
                   public void onMemberRevoked(MemberId member) {
                     knownRevocations.add(member);
+                    application.onMemberRevoked(member);
                   }
                 });
     for (Device contact : world.devices.subList(0, World.CONTACT_COUNT)) {

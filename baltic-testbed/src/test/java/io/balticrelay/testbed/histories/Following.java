@@ -36,6 +36,9 @@ final class Following {
   /** The message count at the last report of a backlog that the model can confirm, or -1. */
   long behindMessageCount = -1;
 
+  /** When the device last learned of the revocation of an author whose post it lacked, or -1. */
+  long lackedAuthorRevokedMillis = -1;
+
   /** The last time at which a step may have damaged a segment of the channel, or -1. */
   long damagedMillis = -1;
 
