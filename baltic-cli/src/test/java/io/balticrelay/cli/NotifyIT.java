@@ -56,6 +56,33 @@ class NotifyIT {
   }
 
   @Test
+  void reportsTheLossOfTheStoreBeforeTheFirstNotification() throws Exception {
+    try (ProcessFleet fleet = new ProcessFleet(directory);
+        WebhookServer webhook = new WebhookServer()) {
+      ProcessFleet.Node contact = fleet.startCrew();
+      ProcessFleet.Node holder = fleet.startFollower("holder", contact);
+      ProcessFleet.Node laptop = fleet.startFollower("laptop", contact);
+      postText(contact, "old");
+      postText(holder, "old");
+      laptop.client().awaitMessages(ProcessFleet.CHANNEL, 2);
+      String[] command = {
+        "notify", "--data", "laptop", ProcessFleet.CHANNEL, "--once", "--webhook", webhook.getUrl()
+      };
+      fleet.runSuccessfully(command);
+      assertThat(webhook.bodies).isEmpty();
+
+      laptop.killProcess();
+      Files.move(directory.resolve("laptop").resolve("store"), directory.resolve("lost-store"));
+      // A download appends one author's messages together, so a new one gets the offset 2.
+      List<String> newIds = List.of(postText(contact, "new"), postText(holder, "new"));
+      fleet.startFollower("laptop", contact).client().awaitMessages(ProcessFleet.CHANNEL, 4);
+      fleet.runSuccessfully(command);
+
+      assertThat(webhook.listIds()).containsAll(newIds);
+    }
+  }
+
+  @Test
   void refusesInvalidUrlAndUnfollowedChannel() throws Exception {
     try (ProcessFleet fleet = new ProcessFleet(directory);
         WebhookServer webhook = new WebhookServer()) {

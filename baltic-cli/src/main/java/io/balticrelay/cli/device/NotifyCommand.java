@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -76,7 +77,7 @@ public final class NotifyCommand implements Callable<Integer> {
     ApiClient.forDataDirectory(data.directory)
         .sendRequest("GET", ApiClient.getChannelPath(channel) + "/floor");
     if (Files.notExists(getPositionFile())) {
-      storePosition(ApiClient.formatParameter("after", String.valueOf(readMessageCount())));
+      storePosition(ApiClient.formatParameter("cursor", findEndCursor()));
     }
     position = Files.readString(getPositionFile());
     while (true) {
@@ -105,6 +106,44 @@ public final class NotifyCommand implements Callable<Integer> {
     return uri.toURL();
   }
 
+  /** Unlike an offset, a cursor is refused once the store has other messages before it. */
+  private @Nullable String findEndCursor() throws IOException {
+    long endOffset = readMessageCount();
+    String cursor =
+        endOffset > 1
+            ? readLastCursor(
+                ApiClient.formatParameter("after", String.valueOf(endOffset - 1)), endOffset)
+            : null;
+    // The last offset may have no message that this device can read.
+    return cursor == null ? readLastCursor("", endOffset) : cursor;
+  }
+
+  /**
+   * Returns the last cursor from {@code start} up to {@code endOffset}, or null if there is none.
+   */
+  private @Nullable String readLastCursor(String start, long endOffset) throws IOException {
+    try (ApiClient.StreamResponse response = openStream(start, false)) {
+      LineReader input = new LineReader(response.body());
+      String cursor = response.startCursor();
+      for (byte[] line = input.readLine(); line != null; line = input.readLine()) {
+        JsonNode message = ApiClient.MAPPER.readTree(line);
+        if (message.path("offset").asLong() > endOffset) {
+          break;
+        }
+        cursor = message.path("cursor").asText(cursor);
+      }
+      return cursor;
+    } catch (ApiClient.GoneException e) {
+      return e.getResumeCursor();
+    }
+  }
+
+  private ApiClient.StreamResponse openStream(String start, boolean follows) throws IOException {
+    String path = ApiClient.getChannelPath(channel) + "/messages?backfill=true&follow=" + follows;
+    // The address changes when the node restarts.
+    return ApiClient.forDataDirectory(data.directory).openStream(path + start, false);
+  }
+
   private long readMessageCount() throws IOException {
     JsonNode channels = ApiClient.forDataDirectory(data.directory).getStatus().path("channels");
     return channels
@@ -116,10 +155,7 @@ public final class NotifyCommand implements Callable<Integer> {
   /** Reports one response of the stream. Returns false if that has not advanced the position. */
   private boolean reportMessages(URL url) throws IOException {
     String startPosition = position;
-    String path = ApiClient.getChannelPath(channel) + "/messages?backfill=true&follow=" + !isOnce;
-    // The address changes when the node restarts.
-    try (ApiClient.StreamResponse response =
-        ApiClient.forDataDirectory(data.directory).openStream(path + position, false)) {
+    try (ApiClient.StreamResponse response = openStream(position, !isOnce)) {
       LineReader input = new LineReader(response.body());
       List<String> ids = new ArrayList<>();
       String cursor = "";
