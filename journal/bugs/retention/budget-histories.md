@@ -23,3 +23,9 @@ Costs and limits:
 
 ## The other seeds
 The `false_pruned` seeds, and probably 69, are in [the entry on evicted positions](evicted-acknowledgement.md). Seed 86 is in [the one on surviving cursors](surviving-cursor.md).
+
+## A retry that only a reader with `since` receives (an error of the model)
+In seed 3000041000404, a limited author retried an evicted post and signed it again. A reader whose `since` had excluded the original delivered the
+repeat, once and in the feed's order, as `docs/retention.md` says. The model knew that case only where the reader had removed messages itself.
+It now also accepts it if the author was limited, `since` may exclude the original, and the delivered copy's timestamp is included.
+Withholding the repeat was rejected: a lower `since` would then take the original for a copy, and deliver neither.
