@@ -8,7 +8,17 @@ public enum AttachmentRole {
   /** Put by this device. */
   OWN,
   /** This device has signed a receipt, or may have. */
-  PINNED;
+  PINNED,
+  /** Both: another holder has handed the attachment over to its author. */
+  OWN_PINNED;
+
+  boolean isOwn() {
+    return this == OWN || this == OWN_PINNED;
+  }
+
+  boolean isPinned() {
+    return compareTo(PINNED) >= 0;
+  }
 
   /** Returns whether the attachment is synced, and never evicted. */
   public boolean isDurable() {

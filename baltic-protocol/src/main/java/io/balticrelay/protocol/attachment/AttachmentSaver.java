@@ -83,7 +83,7 @@ final class AttachmentSaver {
                 .forEach(ids::add));
     for (AttachmentId id : ids) {
       List<MemberId> holders = readHolders(id);
-      if (!holders.isEmpty() || table.findRole(id) == AttachmentRole.OWN) {
+      if (!holders.isEmpty() || table.isOwn(id)) {
         holdersByOwnId.put(id, holders);
       }
     }
@@ -170,6 +170,7 @@ final class AttachmentSaver {
     }
   }
 
+  /** Only the application deletes an own copy, so an author remains the holder of that. */
   private boolean mustUnpin(AttachmentId id) {
     return table.findRole(id) == AttachmentRole.PINNED && isLimited.test(id.channel());
   }

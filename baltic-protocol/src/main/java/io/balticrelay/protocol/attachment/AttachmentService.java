@@ -52,7 +52,7 @@ public final class AttachmentService {
     server = new BlockServer(context, services.servingQueues(), store, table, downloads);
     proxies = new ProxyFetches(context, table, routes, downloads, server);
     saver = new AttachmentSaver(context, table, downloads, isLimited, savedListener);
-    // An unsaved own attachment is known as such only by its role, which a pin would replace.
+    // The application can still cancel an unsaved own attachment, so no handover may count on it.
     pinJobs =
         new PinJobs(
             context,
@@ -169,7 +169,7 @@ public final class AttachmentService {
 
   /** Returns whether this device holds {@code id} for others, or is about to. */
   public boolean isHolder(AttachmentId id) {
-    return table.findRole(id) == AttachmentRole.PINNED || pinJobs.hasJob(id);
+    return table.isPinned(id) || pinJobs.hasJob(id);
   }
 
   /**

@@ -69,6 +69,16 @@ final class AttachmentTable {
     return durableEntries.containsKey(id);
   }
 
+  boolean isOwn(AttachmentId id) {
+    Entry entry = durableEntries.get(id);
+    return entry != null && entry.role.isOwn();
+  }
+
+  boolean isPinned(AttachmentId id) {
+    Entry entry = durableEntries.get(id);
+    return entry != null && entry.role.isPinned();
+  }
+
   boolean isComplete(AttachmentId id) {
     AttachmentRole role = findRole(id);
     return role != null && role != AttachmentRole.PARTIAL;
@@ -207,8 +217,7 @@ final class AttachmentTable {
       cacheBytes += change * getChargedBytes(id, quota.cacheBytes());
       return;
     }
-    pinnedBytes +=
-        role == AttachmentRole.PINNED ? change * getChargedBytes(id, quota.pinnedBytes()) : 0;
+    pinnedBytes += role.isPinned() ? change * getChargedBytes(id, quota.pinnedBytes()) : 0;
     int scopeCount = countsByScope.size();
     countsByScope.merge(
         getHolderScope(id), change, (count, added) -> count + added == 0 ? null : count + added);

@@ -187,7 +187,7 @@ final class Downloads implements AttachmentDownload.Listener {
     @Override
     void onProgress(AttachmentDownload download) {
       if (download.isVerified()) {
-        // This syncs the blocks, and leaves either durable role as it is.
+        // This syncs the blocks, and leaves any durable role as it is.
         table.raiseRole(id, AttachmentRole.OWN, () -> {}, this::onFailure);
         removeDemand(id, this);
       }

@@ -153,7 +153,7 @@ final class PinJobs {
         isSyncing = true;
         table.raiseRole(
             id,
-            AttachmentRole.PINNED,
+            table.isOwn(id) ? AttachmentRole.OWN_PINNED : AttachmentRole.PINNED,
             this::onPinned,
             failure -> downloads.failDemands(id, failure));
       }

@@ -9,6 +9,7 @@ import io.balticrelay.node.Cursor;
 import io.balticrelay.node.Message;
 import io.balticrelay.node.RetentionPolicies;
 import io.balticrelay.node.Subscription;
+import io.balticrelay.node.attachment.AttachmentStatus;
 import io.balticrelay.protocol.attachment.PinResponse;
 import io.balticrelay.protocol.attachment.Receipt;
 import io.balticrelay.protocol.channel.FetchPriority;
@@ -278,6 +279,38 @@ class AttachmentSavingTest extends AttachmentFixture {
     runUntil(() -> !listPinningDevices().contains(limited));
     assertThat(listPinningDevices()).hasSize(3);
     assertThat(getContent(limited, reference)).isEqualTo(content);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void authorThatHasPinnedItsAttachmentKeepsItAsOwn(boolean isStateLost) throws IOException {
+    startDevices(4);
+    String reference = putContent(createContent(PHOTO_BYTES));
+    Device limited = awaitHolders(reference).get(0);
+    ChannelOptions onDemand = ChannelOptions.DEFAULT.withPriority(FetchPriority.ON_DEMAND);
+    world.awaitResult(limited.getNode().followChannel(CHANNEL, onDemand));
+    runUntil(() -> getStatus(limited, reference).storedBytes() == 0);
+    assertThat(listPinningDevices()).contains(author);
+    world.awaitResult(
+        limited
+            .getNode()
+            .followChannel(CHANNEL, ChannelOptions.DEFAULT.withPriority(FetchPriority.NORMAL)));
+
+    if (isStateLost) {
+      author.closeProcess();
+      Files.delete(author.directory.resolve("store/state"));
+      author.bringOnline();
+    } else {
+      world.awaitResult(author.getNode().followChannel(CHANNEL, onDemand));
+    }
+    world.runFor(90_000);
+
+    AttachmentStatus status = getStatus(author, reference);
+    assertThat(status.isSaved()).isTrue();
+    assertThat(status.storedBytes()).isEqualTo(PHOTO_BYTES);
+    // The handover has counted this copy.
+    assertRefused(
+        () -> world.awaitResult(getAttachments(author).deleteAttachment(reference)), Reason.PINNED);
   }
 
   /**

@@ -189,11 +189,6 @@ final class AttachmentSteps {
       return;
     }
     AttachmentStatus status = getStatus(author, attachment);
-    // A handover can make the author a holder. Without its state, it is then nothing else.
-    if (!status.isOwn()
-        && attachment.holders.stream().anyMatch(holder -> wasLimited(holder, attachment))) {
-      return;
-    }
     long candidateCount =
         onlineDevices.stream()
             .filter(other -> other != author && !wasLimited(other, attachment))
