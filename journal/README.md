@@ -228,6 +228,7 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [Maps diverge at their limit](bugs/clients/map-overflow-diverges.md)
 - [One faulty clock stops a member's writes](bugs/clients/map-saturated-clock.md)
 - [`baltic post` reports only a closed node for a post that is stored](bugs/clients/node-stop-hides-stored-post.md)
+- [`baltic notify` skipped new messages after the loss of the store (fixed)](bugs/clients/notify-first-position.md)
 - [An old unsaved post is shown as the newest](bugs/clients/old-unsaved-post-shown-as-newest.md)
 - [A timeout on another future's stage skips a decoded batch (open)](bugs/clients/outer-timeout-skips-messages.md)
 - [Commands succeed without their output](bugs/clients/output-failure-exits-zero.md)
@@ -414,6 +415,7 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [An appointment undid a removal](bugs/private/appointment-undoes-removal.md)
 - [An appointment without a roster removed every member](bugs/private/appointment-without-roster.md)
 - [An unreadable roster file stopped private posts](bugs/private/bad-roster-sector-blocks-private-posts.md)
+- [A power loss kept a draft's ciphertext and lost its epoch (fixed)](bugs/private/ciphertext-outlives-epoch.md)
 - [A carrier can match an alias to its private channel](bugs/private/dependency-reveals-alias.md)
 - [A digest ended the grant delay](bugs/private/digest-ends-grant-delay.md)
 - [A refused revocation is listed as revoked](bugs/private/failed-revoke-listed-as-revoked.md)
@@ -477,6 +479,7 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 ## Bugs: retention
 
 - [An interrupted fetch from an archive never resumed](bugs/retention/archive-interrupted-fetch.md)
+- [Holders deleted an attachment by a replaced policy (fixed)](bugs/retention/attachment-stale-policy.md)
 - [Behind channel holds other author](bugs/retention/behind-channel-holds-other-author.md)
 - [A branch was pruned before its merge](bugs/retention/branch-pruned-before-merge.md)
 - [Wrong answers in random histories with budgets](bugs/retention/budget-histories.md)
@@ -597,6 +600,7 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [doctor reported a repaired own feed](bugs/saving/doctor-stale-own-feed.md)
 - [extended_period_history_follows_successors](bugs/saving/extended-period-history-follows-successors.md)
 - [In a forked feed a post stayed stored after its successor was saved](bugs/saving/forked-predecessor-stays-stored.md)
+- [A handover made an author forget that an attachment was its own (fixed)](bugs/saving/handover-disowns-attachment.md)
 - [Saved posts were unknown after a restore](bugs/saving/hot-backup-forgets-saved-posts.md)
 - [Idle replicas kept a post from being saved](bugs/saving/idle-replicas-block-saving.md)
 - [A former follower without its store granted no key](bugs/saving/lost-store-hides-private-key.md)
