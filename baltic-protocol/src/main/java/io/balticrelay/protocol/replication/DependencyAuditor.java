@@ -21,7 +21,9 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 
@@ -59,6 +61,10 @@ final class DependencyAuditor {
   /** The saved lengths that peers have revealed, until their channel takes them as evidence. */
   private final Map<ChannelId, Long> revealedLengths = new TreeMap<>();
 
+  /** The tags of unresolved dependencies that a log lacked before an eviction raised its floor. */
+  private final Set<Integer> absentTags = new TreeSet<>();
+
+  private final StoredValue storedAbsentTags;
   private final StoredValue storedRevealedLengths;
   private final RecoveredHeads recoveredHeads;
   private final LengthPublisher lengthPublisher;
@@ -106,6 +112,10 @@ final class DependencyAuditor {
         new StoredValue(context, "revealed-lengths", this::writeRevealedLengths);
     storedRevealedLengths.readEntries(
         reader -> revealedLengths.put(ChannelId.readFrom(reader), reader.readVarint()));
+    this.storedAbsentTags =
+        new StoredValue(
+            context, "absent-dependencies", writer -> absentTags.forEach(writer::writeInt));
+    storedAbsentTags.readEntries(reader -> absentTags.add(reader.readInt()));
   }
 
   /** Takes a {@code draft} of {@code channel} that was in the outbox when it was opened. */
@@ -296,6 +306,33 @@ final class DependencyAuditor {
     }
   }
 
+  /**
+   * Searches the log for its unresolved dependencies, before an eviction hides the result below a
+   * floor. Until the feed has continued after a loss, a missing one may only be unfetched.
+   */
+  void prepareEviction(FeedWriter writer) {
+    Channel channel = writer.getChannel();
+    Map<Integer, Entry> dependencies = unresolved.get(getAlias(channel.getId()));
+    if (dependencies == null || channel.isOwnFeedIncomplete()) {
+      return;
+    }
+    releaseReplacedDrafts(writer);
+    for (Entry entry : new ArrayList<>(dependencies.values())) {
+      int tag = entry.dependency().tag();
+      if (entry.bound().firstNewSequence == 0 || absentTags.contains(tag) || writer.hasDraft(tag)) {
+        continue;
+      }
+      if (isStoredOrPruned(channel, entry.dependency())) {
+        dependencies.remove(tag);
+        storedValue.markDirty();
+      } else {
+        absentTags.add(tag);
+        storedAbsentTags.markDirty();
+      }
+    }
+    storedAbsentTags.flush();
+  }
+
   /** Releases the dependencies that the channel's own feed lacks, once that feed is complete. */
   void auditChannel(FeedWriter writer) {
     releaseReplacedDrafts(writer);
@@ -355,7 +392,7 @@ final class DependencyAuditor {
       return dependency.sequence() <= channel.getFeedEnd(self);
     }
     FeedFloor floor = channel.findHighestFloor(self);
-    return (floor != null && dependency.isBelow(floor))
+    return (floor != null && dependency.isBelow(floor) && !absentTags.contains(dependency.tag()))
         || channel.getLog().findMessage(self, dependency.sequence(), dependency.tag()) != null;
   }
 
@@ -369,6 +406,11 @@ final class DependencyAuditor {
     limitDependencies();
     storedValue.flush();
     storedRevealedLengths.flush();
+    if (absentTags.removeIf(
+        tag -> unresolved.values().stream().noneMatch(entries -> entries.containsKey(tag)))) {
+      storedAbsentTags.markDirty();
+    }
+    storedAbsentTags.flush();
   }
 
   private void writeRevealedLengths(WireWriter writer) {

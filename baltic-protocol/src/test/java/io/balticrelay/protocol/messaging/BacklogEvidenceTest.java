@@ -92,6 +92,16 @@ class BacklogEvidenceTest {
 
   @Test
   void retractsLostSideBranchOfAFeedWithFinalEvidence() {
+    assertRetractsLostSideBranch(false);
+  }
+
+  @Test
+  @ExpectedFailure("a restart makes the evidence of an unsaved side branch final")
+  void retractsLostSideBranchAfterARestart() {
+    assertRetractsLostSideBranch(true);
+  }
+
+  private void assertRetractsLostSideBranch(boolean isRestarted) {
     FakeDevice author = laptops.get(0);
     FakeDevice holder = fleet.addFollower(DeviceClass.LAPTOP);
     FakeFleet.storeRanges(laptops, fleet.extendFeed(author.authenticator, null, 5, 100));
@@ -105,6 +115,11 @@ class BacklogEvidenceTest {
     holder.restartWithEmptyDisk();
     holder.service.followChannel(CHANNEL);
     phone.store.isDiskFull = false;
+    if (isRestarted) {
+      fleet.advanceTime(2_000);
+      phone.restartProcess();
+      phone.service.followChannel(CHANNEL);
+    }
     fleet.linkToAll(phone, fleet.devices);
     fleet.advanceTime(30_000);
 

@@ -39,7 +39,7 @@ class RandomFaultTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {117, 156, 168, 263, 539})
+  @ValueSource(longs = {146, 153, 381})
   @ExpectedFailure("a saved length or an offer of one branch makes the evidence of another final")
   void readerCatchesUpAfterAnUnsavedBranchIsLost(long seed) {
     convergesAndSavesEveryPendingPost(seed);
@@ -73,7 +73,7 @@ class RandomFaultTest {
       assertThat(device.getLog().getVectorHash())
           .isEqualTo(fleet.devices.get(0).getLog().getVectorHash());
       if (!device.getStatus().isCaughtUp() && !awaitsLostSavedMessage(device, lostMessages)) {
-        assertThat(hasLostOwnMessages(device)).isTrue();
+        assertThat(hasLostOwnMessages(device)).as("%s", device.getStatus()).isTrue();
         assertThat(device.getCounter("own_feed_losses")).isPositive();
       }
       assertThat(device.getStatus().missingCount()).isZero();
