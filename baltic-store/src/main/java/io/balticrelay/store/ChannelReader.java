@@ -30,7 +30,6 @@ import io.balticrelay.store.row.Rows.PostRow;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -355,17 +354,10 @@ public final class ChannelReader {
   /**
    * Finds the first message of {@code author} from {@code minSequence} with {@link Post#getTag}.
    *
-   * @return the offset of its post, or of its last delivered predecessor if that is higher, or
-   *     {@link #REPEAT_OF_PRUNED}; or else {@link #BELOW_FLOOR} if {@code minSequence} is at most a
-   *     floor of the feed, or {@link #ABSENT}
-   */
-  public long findOffset(MemberId author, long minSequence, int tag) {
-    return Collections.max(findOffsets(author, minSequence, tag));
-  }
-
-  /**
-   * Like {@link #findOffset(MemberId, long, int)}, but returns both offsets of a repeat, which may
-   * be on different branches: that of its predecessor, and then that of its post.
+   * @return the offset of its post or {@link #REPEAT_OF_PRUNED}, which for a repeat follows the
+   *     offset of its last delivered predecessor, since the two may be on different branches; or
+   *     else {@link #BELOW_FLOOR} if {@code minSequence} is at most a floor of the feed, or {@link
+   *     #ABSENT}
    */
   public List<Long> findOffsets(MemberId author, long minSequence, int tag) {
     return readLog(
@@ -496,7 +488,7 @@ public final class ChannelReader {
 
   /**
    * Returns the highest offset of the posts at {@code sequence} on any branch, or else a result as
-   * of {@link #findOffset(MemberId, long, int)}.
+   * of {@link #findOffsets}.
    */
   public long findOffset(MemberId author, long sequence) {
     return readLog(

@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
@@ -119,7 +120,8 @@ class FloorModelTest {
     for (TestMessage message : created) {
       int index = held.indexOf(message);
 
-      assertThat(Math.max(0, reader.findOffset(CAROL, 1, message.post().getTag())))
+      assertThat(
+              Math.max(0, Collections.max(reader.findOffsets(CAROL, 1, message.post().getTag()))))
           .isEqualTo(index < 0 ? 0 : floor + index + 1);
       if (index >= 0) {
         assertThat(reader.findNextOffset(CAROL, floor + index)).isEqualTo(floor + index + 1);

@@ -122,13 +122,14 @@ class FloorTest extends SmallStoreFixture {
     ChannelReader reader = store.getReader();
     assertThat(reader.getMessageCount()).isZero();
     assertThat(reader.findOffset(CAROL, 10)).isEqualTo(ChannelReader.ABSENT);
-    assertThat(reader.findOffset(CAROL, 10, 0)).isEqualTo(ChannelReader.ABSENT);
+    assertThat(Collections.max(reader.findOffsets(CAROL, 10, 0))).isEqualTo(ChannelReader.ABSENT);
 
     assertThat(store.syncStore()).isNull();
 
     assertThat(reader.isGap(1)).isTrue();
     assertThat(reader.findOffset(CAROL, 10)).isEqualTo(ChannelReader.BELOW_FLOOR);
-    assertThat(reader.findOffset(CAROL, 10, 0)).isEqualTo(ChannelReader.BELOW_FLOOR);
+    assertThat(Collections.max(reader.findOffsets(CAROL, 10, 0)))
+        .isEqualTo(ChannelReader.BELOW_FLOOR);
   }
 
   @Test

@@ -21,6 +21,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -112,7 +113,7 @@ class ForkTest extends SmallStoreFixture {
     assertThat(reader.readHistory(null, 9, 1000).messages())
         .extracting(StoredMessage::offset)
         .containsExactly(2L, 3L, 1L);
-    assertThat(reader.findOffset(BOB, 1, early.post().getTag())).isEqualTo(1);
+    assertThat(Collections.max(reader.findOffsets(BOB, 1, early.post().getTag()))).isEqualTo(1);
     assertThat(reader.findNextOffset(BOB, 1)).isEqualTo(3);
   }
 

@@ -9,6 +9,7 @@ import io.balticrelay.protocol.message.Post;
 import io.balticrelay.store.record.StoredMessage;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -38,7 +39,7 @@ class RetriedPostTest extends SmallStoreFixture {
     assertThat(reader.readHistory(null, 9, 999).messages())
         .extracting(StoredMessage::postId)
         .containsExactly(first.post().id());
-    assertThat(reader.findOffset(CAROL, 1, second.post().getTag())).isEqualTo(1);
+    assertThat(Collections.max(reader.findOffsets(CAROL, 1, second.post().getTag()))).isEqualTo(1);
   }
 
   @Test

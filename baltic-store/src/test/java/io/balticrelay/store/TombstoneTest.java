@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -56,7 +57,7 @@ class TombstoneTest {
     ChannelReader reader = store.getReader();
     assertThat(reader.read(3, 9, 999)).extracting(StoredMessage::sequence).containsExactly(5L);
     assertThat(reader.readHistory(null, 9, 999).messages()).hasSize(isPruned ? 1 : 4);
-    assertThat(reader.findOffset(CAROL, 4, repeat.post().getTag()))
+    assertThat(Collections.max(reader.findOffsets(CAROL, 4, repeat.post().getTag())))
         .isEqualTo(isPruned ? ChannelReader.REPEAT_OF_PRUNED : 3);
   }
 

@@ -290,7 +290,8 @@ class HandshakeTest {
   @Test
   void reportsCandidatesWithoutRouteAndAcceptsLaterOnes() {
     Connection connection =
-        dialer.transport.dialContact(new InetSocketAddress(NetUtil.LOCALHOST6, 1));
+        dialer.transport.dialContact(
+            List.of(Candidate.createDirect(new InetSocketAddress(NetUtil.LOCALHOST6, 1))));
     clock.runFor(1000);
     assertThat(connection.getFailure()).isEqualTo(Connection.Failure.NO_ROUTE);
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.balticrelay.protocol.identity.Credential;
 import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.port.Candidate;
 import io.balticrelay.protocol.port.Connection;
 import io.balticrelay.protocol.port.Ticket;
 import io.balticrelay.protocol.port.Transport;
@@ -17,6 +18,7 @@ import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.interfaces.EdECPrivateKey;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -78,7 +80,8 @@ final class TestEndpoint implements Transport.Listener {
   }
 
   Connection dialContact(TestEndpoint contact) {
-    return callOnEventLoop(() -> transport.dialContact(contact.address));
+    return callOnEventLoop(
+        () -> transport.dialContact(List.of(Candidate.createDirect(contact.address))));
   }
 
   Connection openLink(Ticket ticket) {

@@ -90,7 +90,7 @@ final class VirtualHost implements Network, Network.Socket, Transport.Listener {
   }
 
   Connection dialContact(VirtualHost contact) {
-    return transport.dialContact(contact.address);
+    return transport.dialContact(List.of(Candidate.createDirect(contact.address)));
   }
 
   Connection openLink(long nonce, VirtualHost peer, boolean isDialer, Candidate... candidates) {

@@ -52,11 +52,6 @@ public interface Transport {
     return dialContact(candidates);
   }
 
-  /** Opens a signaling connection over UDP. */
-  default Connection dialContact(InetSocketAddress address) {
-    return dialContact(List.of(Candidate.createDirect(address)));
-  }
-
   /**
    * Opens a signaling connection from a new UDP socket, which closes with it. No NAT or firewall
    * has state for that socket, so success proves that {@code address} accepts unsolicited packets.

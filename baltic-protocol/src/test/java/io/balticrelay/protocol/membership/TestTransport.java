@@ -120,7 +120,7 @@ final class TestTransport implements StubTransport {
 
   @Override
   public Connection dialFromFreshPort(InetSocketAddress address) {
-    TestConnection dialer = (TestConnection) dialContact(address);
+    TestConnection dialer = (TestConnection) dialContact(List.of(Candidate.createDirect(address)));
     dialer.hasFreshPort = true;
     return dialer;
   }

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.port.Candidate;
 import io.balticrelay.protocol.signaling.Answer;
 import io.balticrelay.protocol.signaling.Offer;
 import java.util.ArrayList;
@@ -110,7 +111,7 @@ class TicketTest {
     assertThat(phone.getPeers()).hasSize(1);
     TestMember neighbor = trial.findMember(phone.getPeers().iterator().next());
     trial.frameFilter = (sender, frame) -> true;
-    neighbor.transport.dialContact(phone.address);
+    neighbor.transport.dialContact(List.of(Candidate.createDirect(phone.address)));
     trial.runFor(4 * TestNetwork.DELAY_MILLIS);
 
     Answer answer = answers.get(0);

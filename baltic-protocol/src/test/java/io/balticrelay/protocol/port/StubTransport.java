@@ -2,6 +2,7 @@ package io.balticrelay.protocol.port;
 
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A transport without a LAN, TCP, early handshakes or congestion. */
@@ -14,7 +15,7 @@ public interface StubTransport extends Transport {
 
   @Override
   default Connection dialFromFreshPort(InetSocketAddress address) {
-    return dialContact(address);
+    return dialContact(List.of(Candidate.createDirect(address)));
   }
 
   @Override

@@ -104,7 +104,8 @@ class FirewallTest {
     phone.firewall.setLink(new AccessLink(50, 10, 25, 0));
     contact.firewall.setLink(new AccessLink(100, 20, 10, 0));
 
-    phone.callOnEventLoop(() -> phone.transport.dialContact(contact.address));
+    phone.callOnEventLoop(
+        () -> phone.transport.dialContact(List.of(Candidate.createDirect(contact.address))));
 
     assertThat(phone.callOnEventLoop(phone.connected.take()::getRoundTripMillis))
         .isGreaterThanOrEqualTo(69);
@@ -115,7 +116,8 @@ class FirewallTest {
     FirewalledEndpoint dialer = createEndpoint(NatBehavior.PUBLIC);
     FirewalledEndpoint target = createEndpoint(NatBehavior.CONE);
 
-    dialer.callOnEventLoop(() -> dialer.transport.dialContact(target.address));
+    dialer.callOnEventLoop(
+        () -> dialer.transport.dialContact(List.of(Candidate.createDirect(target.address))));
 
     assertNoConnection(dialer);
     assertThat(target.firewall.getReceivedBytes()).isZero();
@@ -144,7 +146,8 @@ class FirewallTest {
     FirewalledEndpoint contact = createEndpoint(NatBehavior.PUBLIC);
     phone.firewall.setSilent(true);
     Connection connection =
-        phone.callOnEventLoop(() -> phone.transport.dialContact(contact.address));
+        phone.callOnEventLoop(
+            () -> phone.transport.dialContact(List.of(Candidate.createDirect(contact.address))));
     assertNoConnection(phone);
 
     contact.firewall.setPartition(address -> address.getPort() == phone.firewall.getRealPort());
@@ -204,7 +207,8 @@ class FirewallTest {
     FirewalledEndpoint contact = createEndpoint(NatBehavior.PUBLIC);
     phone.firewall.setVanished(contact.address::equals);
 
-    phone.callOnEventLoop(() -> phone.transport.dialContact(contact.address));
+    phone.callOnEventLoop(
+        () -> phone.transport.dialContact(List.of(Candidate.createDirect(contact.address))));
 
     assertNoConnection(phone);
     assertThat(phone.firewall.getSentBytes()).isPositive();

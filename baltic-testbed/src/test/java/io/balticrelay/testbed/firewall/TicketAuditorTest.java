@@ -301,7 +301,7 @@ class TicketAuditorTest {
 
     @Override
     public Connection dialFromFreshPort(InetSocketAddress address) {
-      return dialContact(address);
+      return dialContact(List.of(Candidate.createDirect(address)));
     }
 
     @Override

@@ -93,7 +93,7 @@ class BindingRequestTest {
   @Test
   void reportsAFullNat() {
     TestPeer peer = addPeer(NatType.SYMMETRIC, new LocalNetwork(3, false, null));
-    peer.transport.dialContact(contact.host.getInitialAddress());
+    peer.transport.dialContact(List.of(Candidate.createDirect(contact.host.getInitialAddress())));
     for (int index = 0; index < 3; index++) {
       runFor(2000);
       startTest(peer, 0);

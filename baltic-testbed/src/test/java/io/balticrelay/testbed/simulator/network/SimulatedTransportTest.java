@@ -120,7 +120,8 @@ class SimulatedTransportTest {
   void refusesSignalingConnectionsBehindNat() {
     TestPeer firewalled = addPeer(NatType.CONE, LAPTOP);
 
-    contact.transport.dialContact(firewalled.host.getInitialAddress());
+    contact.transport.dialContact(
+        List.of(Candidate.createDirect(firewalled.host.getInitialAddress())));
     runFor(2000);
 
     assertThat(firewalled.connections).isEmpty();
@@ -290,7 +291,7 @@ class SimulatedTransportTest {
   }
 
   private InetSocketAddress observeAddress(TestPeer peer) {
-    peer.transport.dialContact(contact.host.getInitialAddress());
+    peer.transport.dialContact(List.of(Candidate.createDirect(contact.host.getInitialAddress())));
     runFor(2000);
     return contact.connections.get(contact.connections.size() - 1).getRemoteAddress();
   }
