@@ -157,6 +157,7 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [2,000 nodes on one machine](measurements/packed-nodes.md)
 - [Real power loss](measurements/power-loss.md)
 - [An independent audit of the promises](measurements/promise-audit.md)
+- [The protocol module is above its size limit](measurements/protocol-size.md)
 - [What the runs on real processes found](measurements/real-process-results.md)
 - [Four exemptions of the record's checker, read against the promises](measurements/record-checker-exemptions.md)
 - [The reference runs of release 0.1.0](measurements/reference-0.1.0.md)
