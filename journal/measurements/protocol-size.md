@@ -47,7 +47,7 @@ seeds 124160 to 124179 passed on both.
 ## Not done
 
 - The three largest classes, `FloorNegotiator`, `StreamMerger` and `Publisher`, have 800 to 960 lines. The methods of each share most of its state, so a split would only add callbacks.
-- `Ticket` and `SocketSettings` each keep a short constructor that only tests call.
+- `Ticket` and `SocketSettings` each keep a short constructor that only tests call. Only tests read `FrameTypes.CONTROL_LIMIT` and `ChannelStatus.messageCount`.
 - Meeting the limit takes the removal or merging of mechanisms. One table for the five kinds of evidence was estimated at 600 lines, and needs a migration of stored state.
 
 ## The fast test profile
