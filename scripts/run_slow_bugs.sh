@@ -4,7 +4,9 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-all_cases=(slow-uplink burst mass-return hubs field)
+default_cases=(slow-uplink burst mass-return hubs field morning morning-satellite)
+# storm needs 36 GiB of live heap, and an hour and a half.
+all_cases=("${default_cases[@]}" storm)
 output_directory=target/slow-bugs
 
 run_case() {
@@ -20,10 +22,16 @@ run_case() {
     hubs | field)
       ./baltic workload generate "$1" --devices 20000 --seed 63 -o "$workload" && ./baltic simulate "$workload" --out "$results"
       ;;
+    morning | morning-satellite)
+      ./baltic workload generate "$1" --devices 600 --seed 101 -o "$workload" && ./baltic simulate "$workload" --out "$results"
+      ;;
+    storm)
+      ./baltic workload generate "$1" --devices 60000 --seed 7003 -o "$workload" && ./baltic simulate "$workload" --out "$results"
+      ;;
   esac
 }
 
-(($#)) || set -- "${all_cases[@]}"
+(($#)) || set -- "${default_cases[@]}"
 for name in "$@"; do
   if [[ " ${all_cases[*]} " != *" $name "* ]]; then
     echo "unknown case '$name', expected one of: ${all_cases[*]}" >&2

@@ -60,5 +60,5 @@ The variants are one line each: the device class in `Channel.acceptsBatches`, an
 ## The sync interval was reverted
 
 With 22e68fc9, `ProcessorShortageTest` failed for seed 1 of 8: a device's uplink was estimated at 141 KB/s, eight seconds after the shortage. I reverted that commit,
-which had come last, and the test passes again. **That is no fix.** The interval only changes the timing, and the fault is probably in `UplinkEstimator`: a device that has noticed no
-long stall of its own keeps for 60 s a capacity that its peers' stalls have caused. That was not traced. Fix it on fdb06b50, and then restore the interval with its gain in disk writes.
+which had come last, and the test passes again. That was no fix. The cause was [a stall that the transport did not notice](../bugs/network/unnoticed-stall-lowers-uplink-capacity.md),
+and the interval is restored with its fix.

@@ -22,7 +22,6 @@ and the returns by overhead; `show.py` prints one device and `sum.py` one line f
 
 - **A sole follower without any directory reply** is never `caughtUp` (`IsolatedFollowerTest`). Only a flood of the membership could tell its case from a hidden
   carrier. A flood must be rate-limited, so its silence proves nothing, and a false `caughtUp` is worse than a late one. I would make it a documented limit.
-- **The [untraced waits](../measurements/untraced-failures.md)** are still untraced.
 - A contact still also limits joins by count.
 - The uplink class and the NAT's measured limit were candidates for deletion. The order of punches now depends on the first, and the test of the sockets on the second.
 - `Overlay.getCongestionLevel` is still the worse of the two directions, for its three readers in the data plane.

@@ -20,4 +20,5 @@ cannot tell where its branch forks from the log, and so whether a saved message 
 | A status names the author's unsaved head | It covers three seeds, and needs a new field and a rule for the ancestors of that head. It is the next step if this is seen outside a test that erases or truncates a disk about every second. |
 | Excuse every lost message in the test | It would hide [the earlier fault](evidence-of-unsaved-message.md), as a second reading found. |
 
-**Test.** `RandomFaultTest.readerCatchesUpAfterAnUnsavedBranchIsLost`, an expected failure with the last five seeds.
+**Test.** `RandomFaultTest.readerCatchesUpAfterAnUnsavedBranchIsLost`, an expected failure. Changes of timing let those five seeds pass, and at 0ec699f0 seeds 146, 153 and 381 of the 600 stay `behind`;
+they were not traced. `BacklogEvidenceTest.retractsLostSideBranchAfterARestart` shows one cause independently of timing.

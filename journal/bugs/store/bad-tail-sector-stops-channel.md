@@ -12,3 +12,4 @@ The file is not truncated, and appends go to a new segment. An error in all file
 unreadable and not indexed, the log stayed closed until [a later fix](bad-first-sector-stops-channel.md).
 
 **Tests.** `ReadErrorTest.continuesInNewSegmentOnceUnindexedTailHasStayedUnreadable`, `givesUpNoRecordWhileAllFilesStayUnreadable`.
+The cost is the expected failure `recoversUnindexedTailOnceItIsReadableAgain`.

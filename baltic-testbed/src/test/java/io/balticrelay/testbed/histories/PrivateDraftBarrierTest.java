@@ -127,6 +127,16 @@ class PrivateDraftBarrierTest {
     assertThat(readDeviceTexts()).contains("open2");
   }
 
+  @Test
+  void releaseDeliversOpenPostThatWasSavedAfterTheBarrierTimeout() {
+    saveOpenPostInShortConnections();
+    readDeviceTexts();
+
+    world.awaitResult(reader.getNode().releaseHeldMessages());
+
+    assertThat(readDeviceTexts()).containsExactly("open2");
+  }
+
   private void saveOpenPostInShortConnections() {
     author.setDisconnected(true);
     postText(channel, "private1");
