@@ -15,7 +15,6 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [Relays, contacts and overload: state and next steps](plans/relays-and-overload.md)
 - [Plan: CPU time of a return](plans/return-cpu.md)
 - [Plan: the run on 1,000 machines](plans/thousand-machines.md)
-- [Plan: the open wrong answers](plans/wrong-answers.md)
 
 ## Decisions
 
@@ -287,6 +286,7 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [Replayed beacons kept two dead directories elected](bugs/network/beacon-replay.md)
 - [The checker counted a broken link as working after a rebind](bugs/network/checker-replaced-link-after-rebind.md)
 - [UDP kept the source address of a dead interface](bugs/network/default-route-failover.md)
+- [A test dialed a TCP port that its endpoint had not bound](bugs/network/descriptor-test-dials-unbound-port.md)
 - [A firewall test needed a TCP port that it had not reserved](bugs/network/firewall-test-tcp-port.md)
 - [The backoff of offers outlasted the fault](bugs/network/handshake-backoff-outlasts-fault.md)
 - [One wrong host failed a dial on all its candidates](bugs/network/invalid-reply-fails-dial.md)
@@ -317,6 +317,7 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [Returns through one saturated relay missed their deadline](bugs/network/saturated-relay.md)
 - [A shortage of CPU time lowered the uplink's estimate for minutes](bugs/network/stall-lowers-uplink-capacity.md)
 - [Comparisons of statements filled a slow uplink](bugs/network/statements-fill-slow-uplink.md)
+- [A stall that no timer noticed lowered the uplink's estimate for a minute (open in part)](bugs/network/unnoticed-stall-lowers-uplink-capacity.md)
 
 ## Bugs: order
 
