@@ -46,7 +46,7 @@ class AttachmentChecks:
             checker.inherit_times(times)
         for event in self._events["attachment_delete"]:
             attachment = self._attachments[event["size"]]
-            if event["node"] == attachment.put["node"]:
+            if event["node"] == attachment.put["node"] and event["status"] != 409:
                 attachment.deletion_time = min(attachment.deletion_time, event["start"])
 
     def run_checks(self) -> None:
