@@ -338,8 +338,9 @@ final class Application {
   /** The damaged bytes stay in their segment after a repair, so a later process may report them. */
   private boolean isInjectedDamage(String failure) {
     return String.valueOf(failure).endsWith(".segment is damaged")
-        && world.channels.stream()
-            .anyMatch(channel -> device.getFollowing(channel).damagedMillis >= 0);
+        && (world.channels.stream()
+                .anyMatch(channel -> device.getFollowing(channel).damagedMillis >= 0)
+            || device.store.missingSegments.stream().anyMatch(failure::contains));
   }
 
   /** Only messages erase the evidence of a backlog, and a device without peers claims nothing. */

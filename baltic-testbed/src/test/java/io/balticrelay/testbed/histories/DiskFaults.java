@@ -60,8 +60,16 @@ final class DiskFaults {
     int firstPostIndex = world.posts.size();
     FileTrees.deleteTree(device.getBackupDirectory());
     Predicate<Path> isSegment = createMatcher(device, SEGMENT_FILES);
+    Set<Path> segments = new HashSet<>(listFiles(device, isSegment));
     copyFiles(device, isSegment.negate());
+    segments.addAll(listFiles(device, isSegment));
     copyFiles(device, isSegment);
+    for (Path segment : segments) {
+      if (Files.notExists(
+          device.getBackupDirectory().resolve(getStore(device).relativize(segment)))) {
+        contents.missingSegments.add(segment.getFileName().toString());
+      }
+    }
     for (ModelPost post : world.posts.subList(firstPostIndex, world.posts.size())) {
       contents.concurrentPosts.set(post.index, post.author == device);
     }

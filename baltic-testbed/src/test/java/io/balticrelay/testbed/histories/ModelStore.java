@@ -2,7 +2,9 @@ package io.balticrelay.testbed.histories;
 
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 
 /** What one copy of a device's {@code store/} is known to contain, as sets of post indexes. */
 final class ModelStore {
@@ -21,6 +23,9 @@ final class ModelStore {
   /** The own posts that were made while a backup copied this store. It may have any of them. */
   final BitSet concurrentPosts = new BitSet();
 
+  /** The names of the segments that an eviction or pruning deleted while a backup was copied. */
+  final Set<String> missingSegments = new HashSet<>();
+
   ModelStore copyStore() {
     ModelStore copy = new ModelStore();
     copy.ownPosts.or(ownPosts);
@@ -28,6 +33,7 @@ final class ModelStore {
     copy.heldPosts.or(heldPosts);
     copy.offsets.putAll(offsets);
     copy.concurrentPosts.or(concurrentPosts);
+    copy.missingSegments.addAll(missingSegments);
     return copy;
   }
 }
