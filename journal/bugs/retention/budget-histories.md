@@ -29,3 +29,15 @@ In seed 3000041000404, a limited author retried an evicted post and signed it ag
 repeat, once and in the feed's order, as `docs/retention.md` says. The model knew that case only where the reader had removed messages itself.
 It now also accepts it if the author was limited, `since` may exclude the original, and the delivered copy's timestamp is included.
 Withholding the repeat was rejected: a lower `since` would then take the original for a copy, and deliver neither.
+
+## 1,500 seeds from 3000041000000, at 39b34fda
+Besides seed 404 above, six failed. All six pass on that build with these rules.
+
+| Seeds, less 3000041000000 | Cause | Rule | Test, seen to fail without the fix |
+| --- | --- | --- | --- |
+| 1109, 1146, 1485, `silent_pruning` | A cache's gap covered every skip of the next 60 s until a message was appended. The reader had passed that gap before the later skipped messages were posted. | A cache's gap covers only the floors of its own poll. | `BudgetTest.gapCoversNoSkipOfALaterPoll` |
+| 1161, `silent_pruning` | An older branch of a restored author returned across a cache's evicted floor. Without tombstones, its messages below the floor counted as ancestors, and so as backfill. Their successors were delivered without `PRUNED`. | In a log that has dropped tombstones, a gap precedes a message beside a floor whose predecessor is backfill. It is needless if the fork is exactly there. | `BudgetHistoryTest.olderBranchThatPassesAnEvictedFloorFollowsAGap` |
+| 1317, `false_pruned` | A request for an acknowledgement started a poll, which waited 10 s for one peer. The message arrived and was evicted meanwhile, and the votes then added a floor at it. | A limited device awaits no acknowledgement. | `BudgetTest.pollThatEndsAfterTheEvictionOfItsMessageAddsNoGap` |
+| 1300, `store_failure` | An error of the model. An eviction deleted a segment during a backup, and the restored store rightly reported it as damaged. | The model accepts that report for exactly the segments that the backup has missed. | |
+
+A test of the first rule on whole nodes failed to reach it: a holder always offers the newest message, which then lies between the gaps.

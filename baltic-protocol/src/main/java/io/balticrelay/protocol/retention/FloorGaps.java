@@ -34,7 +34,10 @@ final class FloorGaps {
   /** The wall time of the last gap or of the first opening, or -1. */
   private long lastGapMillis = -1;
 
-  /** The offset of that gap. A cache skips messages of any age, so no later offset is covered. */
+  /**
+   * The offset of that gap, or -1 once its poll has ended. A cache skips messages of any age, so
+   * its gap covers no later offset and no later poll.
+   */
   private long lastGapOffset;
 
   /** The log's end, if only floors follow the last gap within a known feed, or else -1. */
@@ -63,6 +66,11 @@ final class FloorGaps {
   /** Forgets the last gap, which the log may have lost. */
   void reset() {
     lastGapMillis = -1;
+  }
+
+  /** Readers may now pass the last gap, before the next skipped message is even posted. */
+  void onPollEnded() {
+    lastGapOffset = lastGapOffset > 0 ? -1 : lastGapOffset;
   }
 
   /** Returns whether peers may have pruned messages that the log lacks, and no gap covers them. */

@@ -2,13 +2,17 @@ package io.balticrelay.protocol.messaging;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.balticrelay.protocol.broadcast.GossipFrame;
 import io.balticrelay.protocol.budget.PeerPage;
 import io.balticrelay.protocol.channel.FetchPriority;
 import io.balticrelay.protocol.identity.DeviceClass;
 import io.balticrelay.protocol.message.ConversationPosition;
+import io.balticrelay.protocol.message.FeedPosition;
 import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.message.VerifiedRange;
+import io.balticrelay.protocol.replication.ReplicateRequest;
+import io.balticrelay.protocol.retention.FloorResponse;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -104,6 +108,78 @@ class BudgetTest extends RetentionFleet {
     fleet.advanceTime(60_000);
 
     assertThat(laptops).allMatch(laptop -> laptop.getLog().getPostIds().equals(postIds));
+  }
+
+  @Test
+  void pollThatEndsAfterTheEvictionOfItsMessageAddsNoGap() {
+    FakeDevice phone = addCacheThatReceivesOnlyPolls();
+    FakeDevice poster = laptops.get(1);
+    List<FeedPosition> positions = postBacklog(poster);
+    FakeLink link = poster.findLink(phone);
+    link.filter = frame -> frame;
+    author.findLink(phone).filter = frame -> null;
+
+    requestAcknowledgement(link, positions.get(9));
+    fleet.advanceTime(100);
+    // The poll waits for one peer, while the pushes arrive late.
+    poster.links.stream()
+        .flatMap(each -> each.sentFrames.stream())
+        .filter(
+            frame ->
+                frame instanceof GossipFrame gossip && gossip.range().author().equals(poster.id))
+        .toList()
+        .forEach(link::sendFrame);
+    fleet.advanceTime(20_000);
+
+    assertThat(phone.getLog().gapCount).isZero();
+    assertThat(phone.getLog().getLastOffset()).isEqualTo(1 + positions.size());
+  }
+
+  @Test
+  void gapCoversNoSkipOfALaterPoll() {
+    FakeDevice phone = addCacheThatReceivesOnlyPolls();
+
+    for (FakeDevice poster : laptops.subList(1, 3)) {
+      requestAcknowledgement(poster.findLink(phone), postBacklog(poster).get(9));
+      fleet.advanceTime(3_000);
+      assertThat(phone.getLog().getFloors(poster.id)).hasSize(1);
+    }
+
+    assertThat(phone.getCounter("stored_messages")).isEqualTo(1);
+    assertThat(phone.getLog().gapCount).isEqualTo(2);
+  }
+
+  /**
+   * Returns a cache that has had one message. It gets no offer but in a request for
+   * acknowledgements.
+   */
+  private FakeDevice addCacheThatReceivesOnlyPolls() {
+    FakeDevice phone = addCache();
+    // The positions of a fake log count ranges, so the peers offer the last ten.
+    phone.service.setMaxBytes(CHANNEL, 20);
+    linkPhone(phone, laptops);
+    postMessages(1);
+    for (FakeDevice laptop : laptops) {
+      laptop.findLink(phone).filter =
+          frame ->
+              frame instanceof FloorResponse || frame instanceof ReplicateRequest ? frame : null;
+    }
+    return phone;
+  }
+
+  /** Returns the positions of three times as many posts as a cache keeps. */
+  private List<FeedPosition> postBacklog(FakeDevice poster) {
+    List<FeedPosition> positions = new ArrayList<>();
+    while (positions.size() < 30) {
+      long postId = poster.postMessage();
+      fleet.advanceTime(200);
+      positions.add(poster.getLog().findOwnPost(postId));
+    }
+    return positions;
+  }
+
+  private static void requestAcknowledgement(FakeLink link, FeedPosition position) {
+    link.sendFrame(new ReplicateRequest(CHANNEL, List.of(position), true, false, List.of()));
   }
 
   @Test

@@ -14,6 +14,7 @@ import io.balticrelay.protocol.port.ChannelLog;
 import io.balticrelay.protocol.port.ChannelLog.AppendResult;
 import io.balticrelay.store.record.Arrival;
 import io.balticrelay.store.record.Branch;
+import io.balticrelay.store.record.Extent;
 import io.balticrelay.store.record.Placement;
 import io.balticrelay.store.record.RecordHeader;
 import io.balticrelay.store.row.Rows.PostRow;
@@ -93,10 +94,37 @@ public final class FeedMatcher {
             AppendResult.APPENDED,
             missing,
             isAnyWithheld
+                    || (tombstones.hasDroppedRows() && followsBackfill(header, previous))
                     || (Placement.getArrival(header.placements()[0]) != Arrival.BACKFILL
                         && mergesUnheldBranch(channel, range.posts().get(0), previous))
                 ? header.withGap()
                 : header);
+  }
+
+  /**
+   * Returns whether a message of {@code header} is beside a floor, and its predecessor is backfill.
+   * The latter was taken for that floor's ancestor, but may be on the side branch too.
+   */
+  private boolean followsBackfill(RecordHeader header, @Nullable Branch previous)
+      throws IOException {
+    long previousSequence = header.firstSequence() - 1;
+    boolean isAfterBackfill = false;
+    if (previous != null && previous.isAvailable(previousSequence)) {
+      Extent extent =
+          records
+              .getView()
+              .getExtent(feed.getAuthor().value(), previous.getIndex(), previousSequence);
+      isAfterBackfill = extent.getArrival() == Arrival.BACKFILL;
+    }
+    for (int placement : header.placements()) {
+      Arrival arrival = Placement.getArrival(placement);
+      if (isAfterBackfill && arrival == Arrival.RECOVERED) {
+        return true;
+      }
+      isAfterBackfill =
+          Placement.isRepeated(placement) ? isAfterBackfill : arrival == Arrival.BACKFILL;
+    }
+    return false;
   }
 
   /**

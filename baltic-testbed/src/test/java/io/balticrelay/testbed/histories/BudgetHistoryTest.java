@@ -78,6 +78,27 @@ class BudgetHistoryTest {
   }
 
   @Test
+  void olderBranchThatPassesAnEvictedFloorFollowsAGap() throws IOException {
+    phone.application.limitChannel(channel, MAX_BYTES);
+    checkPromises();
+    postAndRead(author, 60, phone);
+    Device soleHolder = world.devices.get(0);
+    List.of(1, 3, 4, 5).forEach(index -> world.devices.get(index).closeProcess());
+    postAndRead(author, 30, author);
+    soleHolder.closeProcess();
+    author.killProcess();
+    author.replaceStore(false);
+    world.devices.stream().filter(device -> device != soleHolder).forEach(Device::bringOnline);
+    world.runFor(60_000);
+    // The phone's floor ends within the sequence numbers that both branches use.
+    postAndRead(author, 25, phone);
+
+    checkPromises();
+
+    assertThat(phone.application.getReader(channel).deliveredPosts.get(89)).isTrue();
+  }
+
+  @Test
   void cursorThatSurvivesLossOfStoreIsToldOfPrunedFeed() throws IOException {
     applyRetention();
 
