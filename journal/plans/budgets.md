@@ -21,6 +21,5 @@ Real processes on a busy machine, except for the histories. docs/budgets.md has 
 3. An author that lacks a part of its feed marks every later post as a possible repeat, so a cache with a full filter takes them as backfill. A post with a generated id could omit the mark.
    That decision must be stored with the draft: otherwise a draft that is signed again after a power loss differs from its first signing, and forks the feed. Posts with a key would keep the mark.
 4. Let a cache become a holder again without deleting its directory. Give the simulator's store the cache mark and eviction.
-5. `retire` exits with 1 after 30 s in `retire_paused_counts_pruned_holders` in 2 of 9 runs. Nothing was lost. Untraced.
 
 Rejected: filtering a peer's page by `since`. A timestamp alone excludes nothing, so the filter would omit owed messages of an author with a slow clock from a complete page.

@@ -99,6 +99,13 @@ final class FloorPoll {
     return answers.containsKey(peer);
   }
 
+  /** Returns false if {@code peer} has not answered, or has neither a position nor its floor. */
+  boolean hasVotedOnAll(ChannelPeer peer) {
+    List<FloorResponse.Answer> peerAnswers = answers.get(peer);
+    return peerAnswers != null
+        && peerAnswers.stream().allMatch(answer -> answer.isHeld() || answer.floor() != null);
+  }
+
   /**
    * Returns whether no holder reports the position at {@code index} as newer than {@code floor}.
    *
