@@ -534,6 +534,7 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [raised_floor_false_gap](bugs/retention/raised-floor-false-gap.md)
 - [A read error deleted `floor`](bugs/retention/read-error-deletes-floor.md)
 - [Recovered history follows a successor that is pruned or unfollowed](bugs/retention/recovered-history-follows-removed-successor.md)
+- [A recruit did not ask a retiring holder about a pruned floor](bugs/retention/recruit-never-asks-paused-holder.md)
 - [Following an open archive kept its comparisons](bugs/retention/refollow-retention-caught-up.md)
 - [`refollow_since_gap`](bugs/retention/refollow-since-gap.md)
 - [A refused follow left its since behind](bugs/retention/refused-follow-keeps-since.md)
