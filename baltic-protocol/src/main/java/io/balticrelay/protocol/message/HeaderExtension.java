@@ -21,11 +21,20 @@ import org.jspecify.annotations.Nullable;
 public final class HeaderExtension {
   private static final int MAX_TIMED_COUNT = 32;
 
+  /** The fields of an author that posts in one channel. No post encodes or parses them again. */
+  private static final ReplicationSchema.HeaderExtension EMPTY_FRONTIER_FIELDS =
+      ReplicationSchema.HeaderExtension.newBuilder().setIsFrontierComplete(true).build();
+
+  private static final ByteString EMPTY_FRONTIER = EMPTY_FRONTIER_FIELDS.toByteString();
+
   private HeaderExtension() {}
 
   /** Returns the extension of a header that names {@code unsaved} among {@code dependencyCount}. */
   public static ByteString encodeSaveState(
       List<Dependency> unsaved, int dependencyCount, Map<ChannelId, Long> savedLengths) {
+    if (unsaved.isEmpty() && savedLengths.isEmpty()) {
+      return ByteString.EMPTY;
+    }
     ReplicationSchema.HeaderExtension.Builder fields =
         ReplicationSchema.HeaderExtension.newBuilder().setHasUnsavedDependency(!unsaved.isEmpty());
     if (!savedLengths.isEmpty()) {
@@ -44,8 +53,12 @@ public final class HeaderExtension {
 
   /** Returns {@code header} with the fields of {@link #encodeSaveState} replaced. */
   public static MessageHeader setSaveState(MessageHeader header, ByteString saveState) {
+    ReplicationSchema.HeaderExtension fields = getFields(header);
+    if (saveState.isEmpty() && !hasSaveState(fields)) {
+      return header;
+    }
     ByteString otherFields =
-        getFields(header).toBuilder()
+        fields.toBuilder()
             .clearHasUnsavedDependency()
             .clearUnsavedTags()
             .clearDraftTags()
@@ -54,6 +67,14 @@ public final class HeaderExtension {
             .build()
             .toByteString();
     return replaceExtension(header, otherFields.concat(saveState));
+  }
+
+  private static boolean hasSaveState(ReplicationSchema.HeaderExtension fields) {
+    return fields.getHasUnsavedDependency()
+        || fields.getUnsavedTagsCount() > 0
+        || fields.getDraftTagsCount() > 0
+        || fields.getDraftTimestampsCount() > 0
+        || fields.hasSavedLengths();
   }
 
   /**
@@ -111,6 +132,9 @@ public final class HeaderExtension {
    */
   public static ByteString encodeRepeatMarks(
       boolean mayRepeat, boolean isRepeat, List<Integer> knownBranchEnds) {
+    if (!mayRepeat && !isRepeat && knownBranchEnds.isEmpty()) {
+      return ByteString.EMPTY;
+    }
     return ReplicationSchema.HeaderExtension.newBuilder()
         .setMayRepeat(mayRepeat || isRepeat)
         .setIsRepeat(isRepeat)
@@ -329,6 +353,13 @@ public final class HeaderExtension {
       List<Dependency> inherited,
       Predicate<Dependency> isSaved,
       boolean isComplete) {
+    if (isComplete
+        && dependencies.isEmpty()
+        && inherited.isEmpty()
+        && (header.extension().isEmpty() || header.extension().equals(EMPTY_FRONTIER))) {
+      return new MessageHeader(
+          header.timestampMillis(), header.clock(), List.of(), header.keyEpoch(), EMPTY_FRONTIER);
+    }
     BitSet savedIndexes = new BitSet();
     for (int index = 0; index < inherited.size(); index++) {
       savedIndexes.set(index, isSaved.test(inherited.get(index)));
@@ -429,8 +460,11 @@ public final class HeaderExtension {
   }
 
   private static ReplicationSchema.HeaderExtension getFields(MessageHeader header) {
-    return header.extension().isEmpty()
-        ? ReplicationSchema.HeaderExtension.getDefaultInstance()
+    if (header.extension().isEmpty()) {
+      return ReplicationSchema.HeaderExtension.getDefaultInstance();
+    }
+    return header.extension().equals(EMPTY_FRONTIER)
+        ? EMPTY_FRONTIER_FIELDS
         : header.getParsedExtension().fields;
   }
 }

@@ -10,6 +10,7 @@ import io.balticrelay.protocol.wire.WireWriter;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
@@ -49,6 +50,46 @@ class MessageHeaderTest {
 
       assertThat(decoded.posts()).isEqualTo(posts);
     }
+  }
+
+  @Test
+  void emptyFrontierIsEncodedOnceAndKeepsOtherFields() {
+    MessageHeader plain = new MessageHeader(NOW_MILLIS, 7, List.of());
+    MessageHeader first = completeFrontier(plain);
+    MessageHeader keyed = completeFrontier(HeaderExtension.createKeyHeader(5));
+
+    // Field 13, is_frontier_complete, with the value true.
+    assertThat(first)
+        .isEqualTo(new MessageHeader(NOW_MILLIS, 7, List.of(), 0, ByteString.fromHex("6801")));
+    assertThat(completeFrontier(first).extension()).isSameAs(first.extension());
+    assertThat(HeaderExtension.isFrontierComplete(keyed)).isTrue();
+    assertThat(HeaderExtension.getKeyHash(keyed)).isEqualTo(5);
+    assertThat(HeaderExtension.setFrontier(first, List.of(), List.of(), false)).isEqualTo(plain);
+  }
+
+  @Test
+  void emptySaveStateReplacesTheEarlierOne() {
+    Dependency unsaved = new Dependency(new ChannelId(1), 2, 3);
+    MessageHeader plain = new MessageHeader(NOW_MILLIS, 7, List.of(unsaved));
+
+    for (ByteString saveState :
+        List.of(
+            HeaderExtension.encodeSaveState(List.of(unsaved), 1, Map.of()),
+            HeaderExtension.encodeSaveState(List.of(), 1, Map.of(unsaved.channel(), 1L)))) {
+      MessageHeader header = HeaderExtension.setSaveState(plain, saveState);
+
+      assertThat(header).isNotEqualTo(plain);
+      assertThat(HeaderExtension.setSaveState(header, ByteString.EMPTY)).isEqualTo(plain);
+    }
+  }
+
+  private static MessageHeader completeFrontier(MessageHeader header) {
+    return HeaderExtension.setFrontier(
+        HeaderExtension.setSaveState(
+            header, HeaderExtension.encodeSaveState(List.of(), 0, Map.of())),
+        List.of(),
+        List.of(),
+        true);
   }
 
   private static long drawClock(Random random) {
