@@ -3,14 +3,27 @@ package io.balticrelay.protocol.identity;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
 
 /** A channel's identifier: the first 8 bytes of the SHA-256 hash of its UTF-8 name. */
 public record ChannelId(long value) implements Comparable<ChannelId> {
   /** The leading zero bits of a derived scope. One name in 16 million has as many. */
   private static final int SCOPE_PREFIX_BIT_COUNT = 24;
 
+  /** A direct-mapped cache. Its elements are immutable, so threads share it without a lock. */
+  private static final @Nullable NamedId[] RECENT_IDS = new NamedId[256];
+
+  private record NamedId(String name, ChannelId id) {}
+
   public static ChannelId fromName(String name) {
-    return new ChannelId(Identifiers.hashToLong(name.getBytes(StandardCharsets.UTF_8)));
+    int index = name.hashCode() & (RECENT_IDS.length - 1);
+    NamedId recent = RECENT_IDS[index];
+    if (recent == null || !recent.name.equals(name)) {
+      long value = Identifiers.hashToLong(name.getBytes(StandardCharsets.UTF_8));
+      recent = new NamedId(name, new ChannelId(value));
+      RECENT_IDS[index] = recent;
+    }
+    return recent.id;
   }
 
   public static ChannelId readFrom(WireReader reader) {

@@ -3,7 +3,10 @@ package io.balticrelay.protocol.identity;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -17,6 +20,16 @@ class IdentifiersTest {
     assertThat(Identifiers.parseHex(expected)).isEqualTo(value);
     assertThat(Identifiers.parseHex(HexFormat.of().withUpperCase().toHexDigits(value)))
         .isEqualTo(value);
+  }
+
+  @Test
+  void channelNamesWithEqualHashCodesKeepTheirOwnIds() {
+    assertThat("Aa").hasSameHashCodeAs("BB");
+
+    for (String name : List.of("Aa", "Aa", "BB", "Aa")) {
+      assertThat(ChannelId.fromName(name).value())
+          .isEqualTo(Identifiers.hashToLong(name.getBytes(StandardCharsets.UTF_8)));
+    }
   }
 
   @ParameterizedTest
