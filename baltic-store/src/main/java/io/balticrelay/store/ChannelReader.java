@@ -54,9 +54,6 @@ public final class ChannelReader {
   /** The result of a search for a message that repeats a pruned post, and so has no offset. */
   public static final long REPEAT_OF_PRUNED = -2;
 
-  /** Larger reads save no more time, and leave the processor's cache. */
-  private static final int MAX_READ_AHEAD_BYTES = 64 << 10;
-
   private final StoreContext context;
   private final Supplier<DiskChannelLog> logSupplier;
 
@@ -635,12 +632,7 @@ public final class ChannelReader {
         // The later records are assumed to be like this one, with a header of half a body at most.
         long laterBytes =
             laterCount * extent.getBodyBytes() / Math.max(1, extent.getCount()) * 3 / 2;
-        records.loadBody(
-            extent,
-            buffer,
-            extent.getBodyBytes() < MAX_READ_AHEAD_BYTES / 4
-                ? (int) Math.min(laterBytes, MAX_READ_AHEAD_BYTES)
-                : 0);
+        records.loadBody(extent, buffer, laterBytes);
       }
       for (; offset <= extent.getLastOffset() && messages.size() < count; offset++) {
         long sequence = extent.getSequence(offset);

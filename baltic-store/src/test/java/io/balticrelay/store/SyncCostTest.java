@@ -103,6 +103,36 @@ class SyncCostTest {
   }
 
   @Test
+  void dailyPassReadsConsecutiveRecordsTogether() throws IOException {
+    store.appendSingly(TestMessage.createChain(TestMessage.BOB, null, 1, 100, 1000));
+    store.restartStore();
+    store.getLog();
+    List<Path> readPaths = new ArrayList<>();
+    store.disk.isUnreadable = path -> !readPaths.add(path);
+    store.disk.readBytes = 0;
+
+    store.advanceTime(12);
+
+    assertThat(store.disk.readBytes).isBetween(100_000L, 130_000L);
+    assertThat(readPaths).hasSizeLessThan(5);
+  }
+
+  @Test
+  void failedReadAheadIsNotRepeated() throws IOException {
+    List<TestMessage> messages = TestMessage.createChain(TestMessage.BOB, null, 1, 20, 1000);
+    store.appendSingly(messages);
+    store.restartStore();
+    store.getLog();
+    List<Path> readPaths = new ArrayList<>();
+    store.disk.isUnreadable = path -> readPaths.add(path) && readPaths.size() == 1;
+
+    assertThat(store.readMessages()).hasSameSizeAs(messages);
+
+    // One failed read, and then each record alone.
+    assertThat(readPaths).hasSize(1 + messages.size());
+  }
+
+  @Test
   void positionIsReadAtMostOnceInSeveralSeconds() {
     List<TestMessage> messages = TestMessage.createChain(TestMessage.BOB, null, 1, 3, 1000);
     FeedPosition position = messages.get(1).getPosition();

@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * same record. Not thread-safe.
  */
 public final class RecordReader {
+  /** Larger reads save no more time, and leave the processor's cache. */
+  private static final int MAX_READ_AHEAD_BYTES = 64 << 10;
+
   private final FileCache files;
   private final SegmentDirectory directory;
   private final IndexView view;
@@ -39,6 +42,9 @@ public final class RecordReader {
   // The part of the log that the buffer of loadBody has.
   private long windowPosition;
   private long windowEndPosition;
+
+  /** Ends the read-ahead, which would otherwise reach a bad sector again from each record. */
+  private boolean hasReadAheadFailed;
 
   RecordReader(
       FileCache files, SegmentDirectory directory, IndexView view, DamageHandler damageHandler) {
@@ -96,13 +102,17 @@ public final class RecordReader {
   }
 
   /**
-   * Reads the body of {@code extent}, together with up to {@code readAheadBytes} for later calls,
-   * which must pass the same {@code buffer}. Its messages are valid until the next call.
+   * Reads the body of {@code extent}, and after a short one a part of the {@code laterBytes} that
+   * later calls need. Those must pass the same {@code buffer}. Its messages are valid until then.
    */
-  public void loadBody(Extent extent, ByteBuffer buffer, int readAheadBytes) throws IOException {
+  public void loadBody(Extent extent, ByteBuffer buffer, long laterBytes) throws IOException {
+    int readAheadBytes =
+        extent.getBodyBytes() < MAX_READ_AHEAD_BYTES / 4
+            ? (int) Math.min(laterBytes, MAX_READ_AHEAD_BYTES)
+            : 0;
     long position = extent.getPosition();
     int bodyBytes = Math.min(extent.getBodyBytes(), buffer.capacity());
-    if (!isInWindow(position, bodyBytes) && readAheadBytes > 0) {
+    if (!isInWindow(position, bodyBytes) && readAheadBytes > 0 && !hasReadAheadFailed) {
       fillWindow(position, bodyBytes + readAheadBytes, buffer);
     }
     if (isInWindow(position, bodyBytes)) {
@@ -133,6 +143,7 @@ public final class RecordReader {
       throw e;
     } catch (IOException expected) {
       // The bad sector may lie beyond the record, which is therefore read alone.
+      hasReadAheadFailed = true;
     }
   }
 

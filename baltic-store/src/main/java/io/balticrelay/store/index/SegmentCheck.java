@@ -4,10 +4,12 @@ import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.store.context.StoreContext;
 import io.balticrelay.store.record.Extent;
 import io.balticrelay.store.record.LogPrefix;
+import io.balticrelay.store.record.RecordBody;
 import io.balticrelay.store.row.RowCursor;
 import io.balticrelay.store.row.Rows;
 import io.balticrelay.store.segment.SegmentDirectory;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.ClosedByInterruptException;
 import java.util.ArrayList;
 import java.util.List;
@@ -47,6 +49,7 @@ public final class SegmentCheck {
         new RecordReader(context.files(), directory, view, (extent, sequence) -> false);
     long endPosition = Math.min(end.position(), directory.findEndPosition(startPosition));
     Result result = new Result(new ArrayList<>(), new ArrayList<>());
+    ByteBuffer buffer = ByteBuffer.allocate(RecordBody.MAX_BLOCK_BYTES);
     RowCursor rows = view.scanOffsets(view.findOffsetBefore(startPosition, end.lastOffset()));
     for (long[] row = rows.readRow();
         row != null && Rows.getPosition(row) < endPosition;
@@ -54,6 +57,10 @@ public final class SegmentCheck {
       Extent extent = new Extent(row);
       if (extent.getPosition() < startPosition) {
         continue;
+      }
+      if (extent.getCount() > 0) {
+        records.loadBody(
+            extent, buffer, endPosition - extent.getPosition() - extent.getBodyBytes());
       }
       for (long sequence = extent.getFirstSequence();
           sequence <= extent.getLastSequence();
