@@ -34,4 +34,18 @@ class RepeatSearchTest {
       assertThat(reader.findRepeats(second)).isEmpty();
     }
   }
+
+  @Test
+  void forkedFeedIsSearchedBeforeAndAfterARestart(@TempDir Path directory) throws IOException {
+    try (TestStore store = new TestStore(directory)) {
+      List<TestMessage> feed = TestMessage.createChain(TestMessage.BOB, null, 1, 3, 10);
+      store.appendSingly(feed);
+      store.appendSingly(TestMessage.createChain(TestMessage.BOB, feed.get(0), 100, 1, 10));
+      store.syncStore();
+
+      assertThat(store.getReader().findRepeats(store.readMessages())).hasSize(4);
+      store.restartStore();
+      assertThat(store.getReader().findRepeats(store.readMessages())).hasSize(4);
+    }
+  }
 }

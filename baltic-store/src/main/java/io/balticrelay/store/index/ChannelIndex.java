@@ -78,6 +78,9 @@ public final class ChannelIndex {
   /** Whether floors or damage have left some feed with an available message above all its heads. */
   private boolean hasMessageAboveHeads;
 
+  /** False while no feed has had a second branch, so that {@link #isForked} reads no run. */
+  private boolean mayHaveForks;
+
   private volatile boolean mayHaveFloors;
   private volatile long maxFloorClock;
 
@@ -197,7 +200,7 @@ public final class ChannelIndex {
   }
 
   public synchronized boolean isForked(MemberId author) throws IOException {
-    return getFeed(author).isForked();
+    return mayHaveForks && getFeed(author).isForked();
   }
 
   public synchronized boolean isLostOrPruned(Extent extent, long sequence) throws IOException {
@@ -675,6 +678,7 @@ public final class ChannelIndex {
 
   /** Reads from the disk only for a head below a lost message. */
   private void addToVector(Feed feed) throws IOException {
+    mayHaveForks |= feed.getBranches().size() > 1;
     availableCount += feed.countAvailableMessages();
     long maxHeadSequence = 0;
     for (Branch branch : feed.findHeadBranches()) {
