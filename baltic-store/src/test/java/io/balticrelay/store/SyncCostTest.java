@@ -133,6 +133,19 @@ class SyncCostTest {
   }
 
   @Test
+  void sequenceOfAnOwnPostNeedsNoRead() {
+    List<TestMessage> messages = TestMessage.createChain(TestMessage.ALICE, null, 1, 100, 100);
+    store.getLog().appendRange(TestMessage.toRange(messages));
+    store.disk.isUnreadable = path -> true;
+
+    for (TestMessage message : messages) {
+      assertThat(store.store.findOwnPostSequence(CHANNEL, message.post().id()))
+          .isEqualTo(message.getPosition().sequence());
+    }
+    assertThat(store.store.findOwnPostSequence(CHANNEL, -1)).isZero();
+  }
+
+  @Test
   void positionIsReadAtMostOnceInSeveralSeconds() {
     List<TestMessage> messages = TestMessage.createChain(TestMessage.BOB, null, 1, 3, 1000);
     FeedPosition position = messages.get(1).getPosition();

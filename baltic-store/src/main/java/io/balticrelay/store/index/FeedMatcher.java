@@ -259,10 +259,9 @@ public final class FeedMatcher {
   /** Returns the available message with {@code postId} and the highest sequence number, or null. */
   public @Nullable FeedPosition findPost(long postId) throws IOException {
     FeedPosition position = null;
-    for (PostRow post : records.getView().findPosts(feed.getAuthor().value(), postId, postId)) {
-      Branch branch = feed.getBranches().get(post.branch());
-      if (branch.isAvailable(post.sequence())
-          && (position == null || post.sequence() >= position.sequence())) {
+    for (PostRow post : findAvailablePosts(postId)) {
+      if (position == null || post.sequence() >= position.sequence()) {
+        Branch branch = feed.getBranches().get(post.branch());
         Hash hash = records.readHash(feed.getAuthor(), branch, post.sequence());
         if (hash == null) {
           throw new IOException("the record of own message " + post.sequence() + " is damaged");
@@ -271,6 +270,24 @@ public final class FeedMatcher {
       }
     }
     return position;
+  }
+
+  /** Returns the sequence number of {@link #findPost}, or 0. It reads no record. */
+  public long findPostSequence(long postId) throws IOException {
+    long sequence = 0;
+    for (PostRow post : findAvailablePosts(postId)) {
+      sequence = Math.max(sequence, post.sequence());
+    }
+    return sequence;
+  }
+
+  private List<PostRow> findAvailablePosts(long postId) throws IOException {
+    if (feed.getBranches().isEmpty()) {
+      return List.of();
+    }
+    List<PostRow> posts = records.getView().findPosts(feed.getAuthor().value(), postId, postId);
+    posts.removeIf(post -> !feed.getBranches().get(post.branch()).isAvailable(post.sequence()));
+    return posts;
   }
 
   /**

@@ -337,9 +337,15 @@ public final class DiskChannelLog implements ChannelLog, Syncable, Closeable {
   @Override
   public @Nullable FeedPosition findOwnPost(long postId) {
     return readFeed(
-        context.self(),
-        (feed, records) ->
-            feed.getBranches().isEmpty() ? null : new FeedMatcher(feed, records).findPost(postId));
+        context.self(), (feed, records) -> new FeedMatcher(feed, records).findPost(postId));
+  }
+
+  /** Returns the sequence number of {@link #findOwnPost}, or 0. It reads no record. */
+  public long findOwnPostSequence(long postId) {
+    return Objects.requireNonNull(
+        readFeed(
+            context.self(),
+            (feed, records) -> new FeedMatcher(feed, records).findPostSequence(postId)));
   }
 
   @Override

@@ -486,13 +486,12 @@ public final class PostTracker {
 
     /** Returns the post that is last in the feed, whose holders also hold the others. */
     private MessageId findNewestId() {
-      ChannelLog log = store.openLog(channel);
       int newestIndex = size() - 1;
       long newestSequence = 0;
       for (int index = 0; index < size(); index++) {
-        FeedPosition position = log.findOwnPost(postIds[index]);
-        if (position != null && position.sequence() >= newestSequence) {
-          newestSequence = position.sequence();
+        long sequence = store.findOwnPostSequence(channel, postIds[index]);
+        if (sequence > 0 && sequence >= newestSequence) {
+          newestSequence = sequence;
           newestIndex = index;
         }
       }
