@@ -25,7 +25,9 @@ DRAIN_S = 5
 
 
 def get_rate(arguments: argparse.Namespace, time_s: float) -> float:
-    return float(arguments.rates[max(0, int(time_s - RAMP_S) // arguments.duration_s)])
+    """An overloaded runner makes its last posts after the last rate's interval."""
+    index = max(0, int(time_s - RAMP_S) // arguments.duration_s)
+    return float(arguments.rates[min(index, len(arguments.rates) - 1)])
 
 
 def print_timeline(arguments: argparse.Namespace, timeline: list[dict[str, Any]]) -> None:
