@@ -10,13 +10,16 @@ import java.util.function.LongSupplier;
  * then costs more CPU time for each post, because the peers have to fetch what was not pushed.
  *
  * <p>Only an application that posts at a high rate is refused, and only while posts are being
- * saved. A slow link, missing holders or a backlog from offline posts are no reason.
+ * saved. A slow link, missing holders or a backlog from offline posts are no reason. Neither is a
+ * queue that keeps draining: its application already waits for the saves, and each refusal would
+ * lower the measured rate and so cause the next.
  */
 final class PostAdmission {
   private static final int MIN_WINDOW = 256;
   private static final int SAMPLE_MILLIS = 100;
   private static final int RATE_PERIOD_MILLIS = 1000;
   private static final int MEMORY_MILLIS = 10_000;
+  private static final int MIN_QUEUE_AGE_MILLIS = 2000;
   private static final long UNLIMITED = Long.MAX_VALUE / 2;
 
   private final Scheduler scheduler;
@@ -34,6 +37,12 @@ final class PostAdmission {
   private long sampleMillis;
   private long saveMillis = Long.MIN_VALUE / 2;
   private long overloadEndMillis = Long.MIN_VALUE;
+
+  /** Follows {@link #unsavedCounter} between samples, because that visits every channel. */
+  private long unsavedCount;
+
+  /** When the last unsaved post was saved. */
+  private long drainMillis = Long.MIN_VALUE / 2;
 
   PostAdmission(Scheduler scheduler, LongSupplier unsavedCounter) {
     this.scheduler = scheduler;
@@ -58,11 +67,15 @@ final class PostAdmission {
   void onPosted(int postCount) {
     takeSample();
     recentPostCount += postCount;
+    unsavedCount += postCount;
   }
 
   void onSaved() {
     savedPerSecond++;
     saveMillis = scheduler.getTimeMillis();
+    if (--unsavedCount == 0) {
+      drainMillis = saveMillis;
+    }
   }
 
   private void takeSample() {
@@ -80,11 +93,14 @@ final class PostAdmission {
     }
   }
 
-  /** An overload begins at a queue of two seconds, and is then held at one. */
+  /** An overload begins at a queue of two seconds, is held at one, and ends when it drains. */
   private long computeAllowance(long nowMillis) {
     long window = Math.max(MIN_WINDOW, (long) savedPerSecond);
-    long queuedCount = unsavedCounter.getAsLong() + unstoredCount.get();
-    if (stalls.isCpuLimited() && (queuedCount > 2 * window || allowance.get() <= 0)) {
+    unsavedCount = unsavedCounter.getAsLong();
+    long queuedCount = unsavedCount + unstoredCount.get();
+    if (nowMillis - drainMillis < MIN_QUEUE_AGE_MILLIS) {
+      overloadEndMillis = nowMillis;
+    } else if (stalls.isCpuLimited() && (queuedCount > 2 * window || allowance.get() <= 0)) {
       overloadEndMillis = nowMillis + MEMORY_MILLIS;
     }
     return nowMillis < overloadEndMillis ? window - queuedCount : UNLIMITED;

@@ -38,23 +38,27 @@ class PostAdmissionTest implements Scheduler {
 
   private void runLoad(int seconds, int stepMillis, int postsPerSecond, int savesPerSecond) {
     for (int step = 0; step < 1000 * seconds / stepMillis; step++) {
-      nowMillis += stepMillis;
-      List<Runnable> dueTasks = List.copyOf(tasks);
-      tasks.clear();
-      dueTasks.forEach(Runnable::run);
-      for (int index = 0; index < postsPerSecond * stepMillis / 1000; index++) {
-        if (admission.tryAcquire(1)) {
-          admission.onPosted(1);
-          admission.release(1);
-          unsavedCount++;
-        } else {
-          refusedCount++;
-        }
+      runStep(stepMillis, postsPerSecond, savesPerSecond);
+    }
+  }
+
+  private void runStep(int stepMillis, int postsPerSecond, int savesPerSecond) {
+    nowMillis += stepMillis;
+    List<Runnable> dueTasks = List.copyOf(tasks);
+    tasks.clear();
+    dueTasks.forEach(Runnable::run);
+    for (int index = 0; index < postsPerSecond * stepMillis / 1000; index++) {
+      if (admission.tryAcquire(1)) {
+        admission.onPosted(1);
+        admission.release(1);
+        unsavedCount++;
+      } else {
+        refusedCount++;
       }
-      for (int index = 0; index < savesPerSecond * stepMillis / 1000 && unsavedCount > 0; index++) {
-        admission.onSaved();
-        unsavedCount--;
-      }
+    }
+    for (int index = 0; index < savesPerSecond * stepMillis / 1000 && unsavedCount > 0; index++) {
+      admission.onSaved();
+      unsavedCount--;
     }
   }
 
@@ -68,6 +72,33 @@ class PostAdmissionTest implements Scheduler {
     runLoad(10, LATE_STEP_MILLIS, 500, 1000);
 
     assertThat(refusedCount).isZero();
+  }
+
+  @Test
+  void clientThatWaitsAfterARefusalRegainsItsRate() {
+    int savesPerSecond = 10_000;
+    int batchSize = 1000;
+    runLoad(5, LATE_STEP_MILLIS, 2 * savesPerSecond, savesPerSecond);
+    assertThat(refusedCount).isPositive();
+    runLoad(3, LATE_STEP_MILLIS, 0, savesPerSecond);
+
+    // The client posts five batches, and then waits until they are saved.
+    long startMillis = nowMillis;
+    for (int batchCount = 1; batchCount <= 200; batchCount++) {
+      while (!admission.tryAcquire(batchSize)) {
+        runLoad(1, LATE_STEP_MILLIS, 0, savesPerSecond);
+      }
+      admission.onPosted(batchSize);
+      admission.release(batchSize);
+      unsavedCount += batchSize;
+      runStep(LATE_STEP_MILLIS, 0, 0);
+      while (batchCount % 5 == 0 && unsavedCount > 0) {
+        runStep(LATE_STEP_MILLIS, 0, savesPerSecond);
+      }
+    }
+
+    // Without any refusal, the batches take 40 s.
+    assertThat(nowMillis - startMillis).isLessThan(50_000);
   }
 
   @ParameterizedTest(name = "{4}")
