@@ -6,6 +6,7 @@ Usage: tabulate_returns.py REPORT_DIRECTORY SAMPLE_FILE...
 REPORT_DIRECTORY is the output of `baltic fleet report`. Each SAMPLE_FILE is the output of
 sample_machine.py on one machine. A return's limit is its floor in returns.csv plus SETUP_S. The
 returns are ranked by their time beyond that limit, and those without a new process are left out.
+Only the first 120 s of a process are sampled, so its later CPU time counts as a wait for the core.
 """
 
 import bisect
