@@ -6,6 +6,7 @@ import io.balticrelay.node.MessageId;
 import io.balticrelay.node.PostReceipt;
 import io.balticrelay.node.PostStatus;
 import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.port.StoreException;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.handler.codec.http.FullHttpResponse;
@@ -16,6 +17,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
@@ -172,7 +174,7 @@ final class PostRoutes {
     long remainingNanos = deadlineNanos - System.nanoTime();
     if (remainingNanos <= 0) {
       saved.cancel(false); // Has no effect on the repeat of a saved post.
-      return saved.exceptionally(failure -> List.of());
+      return saved.exceptionally(PostRoutes::getHoldersAfterFailure);
     }
     Channel connection = exchange.getConnection();
     Future<?> timer =
@@ -185,8 +187,19 @@ final class PostRoutes {
         (holders, failure) -> {
           timer.cancel(false);
           connection.closeFuture().removeListener(closeListener);
-          return failure == null ? holders : List.of();
+          return failure == null ? holders : getHoldersAfterFailure(failure);
         });
+  }
+
+  /**
+   * A repeat whose state cannot be read may be saved, so that is an error and not {@code stored}.
+   */
+  private static List<MemberId> getHoldersAfterFailure(Throwable failure) {
+    if ((failure instanceof CompletionException ? failure.getCause() : failure)
+        instanceof StoreException e) {
+      throw e;
+    }
+    return List.of();
   }
 
   private void getPostStatus(Exchange exchange, List<String> pathParameters) {

@@ -2,13 +2,18 @@ package io.balticrelay.testbed.histories;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.balticrelay.node.BalticException;
 import io.balticrelay.node.MessageId;
 import io.balticrelay.node.PostReceipt;
 import io.balticrelay.node.PostStatus;
+import io.balticrelay.protocol.identity.ChannelId;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -92,6 +97,32 @@ class RecoveredPostStateTest {
     author.startProcess(true);
 
     assertThat(getStatus().isSaved()).isTrue();
+  }
+
+  @Test
+  void statusWaitsForTheRebuildOfAnIndexThatItFindsDamaged() throws IOException {
+    // So many that a start reads only a part of the index.
+    for (int count = 0; count < 10; count++) {
+      List<byte[]> payloads = Collections.nCopies(500, new byte[100]);
+      world.awaitResult(author.getNode().postAll(CHANNEL, payloads).last().saved());
+    }
+    world.runFor(SETTLE_MILLIS);
+    author.closeProcess();
+    author.startProcess(true);
+    world.runFor(SETTLE_MILLIS);
+    Path logDirectory = author.directory.resolve("store/channel-" + ChannelId.fromName(CHANNEL));
+    try (Stream<Path> files = Files.list(logDirectory)) {
+      for (Path run : files.filter(file -> file.toString().endsWith(".run")).toList()) {
+        Files.write(run, new byte[(int) Files.size(run)]);
+      }
+    }
+
+    MessageId unknownId = new MessageId(author.id, id.postId() + 1);
+    AttachmentFixture.assertRefused(
+        () -> world.awaitResult(author.getNode().getPostStatus(CHANNEL, unknownId)),
+        BalticException.Reason.UNKNOWN_MESSAGE);
+    assertThat(world.awaitResult(author.getNode().getStatus()).storage().failureCount())
+        .isPositive();
   }
 
   private PostReceipt postWithKey() {

@@ -274,13 +274,34 @@ public final class PostTracker {
                 StoredPostReader.resolveChannel(services, name), id.postId(), task),
         promise -> {
           ChannelId channel = StoredPostReader.resolveChannel(services, name);
-          PostStatus status = new PostStatus(id, getHolders(channel, id));
-          if (status.isSaved()) {
-            promise.setResult(status);
-          } else {
-            store.syncWrites(channel, createCompletion(promise, status));
+          try {
+            reportStatus(channel, id, promise);
+          } catch (StoreException e) {
+            if (!ChannelReader.isIndexDamage(e)) {
+              throw e;
+            }
+            store.awaitRecovery(channel, () -> reportStatusAfterRebuild(channel, id, promise));
           }
         });
+  }
+
+  private void reportStatusAfterRebuild(
+      ChannelId channel, MessageId id, ProtocolCalls.Promise<PostStatus> promise) {
+    try {
+      reportStatus(channel, id, promise);
+    } catch (RuntimeException e) {
+      promise.setFailure(e);
+    }
+  }
+
+  private void reportStatus(
+      ChannelId channel, MessageId id, ProtocolCalls.Promise<PostStatus> promise) {
+    PostStatus status = new PostStatus(id, getHolders(channel, id));
+    if (status.isSaved()) {
+      promise.setResult(status);
+    } else {
+      store.syncWrites(channel, createCompletion(promise, status));
+    }
   }
 
   /** Returns all unsaved posts, or fails if they exceed the largest page. */
