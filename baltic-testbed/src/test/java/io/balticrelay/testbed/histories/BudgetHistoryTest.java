@@ -8,6 +8,7 @@ import io.balticrelay.node.BalticException.Reason;
 import io.balticrelay.node.Cursor;
 import io.balticrelay.node.HistoryQuery;
 import io.balticrelay.node.Message;
+import io.balticrelay.node.NodeStatus;
 import io.balticrelay.node.RetentionPolicies;
 import io.balticrelay.node.Subscription;
 import io.balticrelay.protocol.broadcast.GossipFrame;
@@ -15,8 +16,10 @@ import io.balticrelay.protocol.channel.FetchPriority;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.message.Dependency;
 import io.balticrelay.protocol.message.HeaderExtension;
+import io.balticrelay.testbed.workload.Event;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -255,6 +258,41 @@ class BudgetHistoryTest {
     world.runFor(60_000);
 
     assertThat(world.posts.get(1).savedMillis).isEqualTo(ModelPost.NEVER);
+  }
+
+  @Test
+  void statusReportsTheLimitWhileTheLogCannotBeOpened() {
+    postAndRead(author, 1, phone);
+    phone.application.limitChannel(channel, MAX_BYTES);
+    phone.closeProcess();
+    phone.hasDiskFault = true;
+    phone.isUnreadable = path -> path.getParent().getFileName().toString().startsWith("channel-");
+    phone.bringOnline();
+    world.runFor(1_000);
+
+    NodeStatus status = world.awaitResult(phone.getNode().getStatus());
+
+    assertThat(status.channels().get(channel.name).budget().isLimited()).isTrue();
+  }
+
+  @Test
+  void evictionIsIncompleteWhileADraftIsUnsaved() {
+    postAndRead(author, 1, phone);
+    phone.application.limitChannel(channel, MAX_BYTES);
+    world.runFor(60_000);
+    world.network.setPartition(new Event.Partition(0, List.of(List.of(phone.index))));
+    world.runFor(60_000);
+    postAndRead(phone, 1, phone);
+
+    assertThat(evictChannel(phone)).isFalse();
+
+    world.network.setPartition(null);
+    world.runFor(60_000);
+    assertThat(evictChannel(phone)).isTrue();
+  }
+
+  private boolean evictChannel(Device device) {
+    return world.awaitResult(device.getNode().evictChannel(channel.name, Duration.ofSeconds(10)));
   }
 
   @Test
