@@ -12,8 +12,8 @@ Fix: Keep the post as a draft until the delay has ended.
 import sys
 import time
 
-from access_support import add_devices, describe_channel, poll_condition, require_promise, run_bug, send_post
-from audit_client import create_private_channel, follow_channel, post_text, read_texts, set_membership, wait_for_count
+from access_support import add_devices, describe_channel, poll_condition, read_texts_across_refusals, require_promise, run_bug, send_post
+from audit_client import create_private_channel, follow_channel, post_text, set_membership, wait_for_count
 from netlab import IS_CONTROL, Lab, start_connected
 
 LEAK_TIMEOUT_S = 15
@@ -34,8 +34,8 @@ def run_post_ends_grant_delay(lab: Lab) -> str:
         send_post(outsider, channel, "hello", wait="stored")
     set_membership(administrator, channel, outsider, False)
     administrator.set_online(True)
-    has_leaked = poll_condition(lambda: "secret" in read_texts(outsider, channel), LEAK_TIMEOUT_S)
-    summary = f"the device reads {read_texts(outsider, channel)}, {describe_channel(outsider, channel)}"
+    has_leaked = poll_condition(lambda: "secret" in read_texts_across_refusals(outsider, channel), LEAK_TIMEOUT_S)
+    summary = f"the device reads {read_texts_across_refusals(outsider, channel)}, {describe_channel(outsider, channel)}"
     require_promise(not has_leaked, summary)
     return summary
 
