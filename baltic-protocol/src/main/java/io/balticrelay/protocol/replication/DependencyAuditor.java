@@ -61,7 +61,7 @@ final class DependencyAuditor {
   /** The saved lengths that peers have revealed, until their channel takes them as evidence. */
   private final Map<ChannelId, Long> revealedLengths = new TreeMap<>();
 
-  /** The tags of unresolved dependencies that a log lacked before an eviction raised its floor. */
+  /** The tags of unresolved dependencies that a log lacked before its floor rose. */
   private final Set<Integer> absentTags = new TreeSet<>();
 
   private final StoredValue storedAbsentTags;
@@ -307,10 +307,10 @@ final class DependencyAuditor {
   }
 
   /**
-   * Searches the log for its unresolved dependencies, before an eviction hides the result below a
-   * floor. Until the feed has continued after a loss, a missing one may only be unfetched.
+   * Searches the log for its unresolved dependencies, before pruning or eviction hides the result
+   * below a floor. Until the feed has continued after a loss, a missing one may only be unfetched.
    */
-  void prepareEviction(FeedWriter writer) {
+  void recordAbsentDependencies(FeedWriter writer) {
     Channel channel = writer.getChannel();
     Map<Integer, Entry> dependencies = unresolved.get(getAlias(channel.getId()));
     if (dependencies == null || channel.isOwnFeedIncomplete()) {
@@ -337,6 +337,9 @@ final class DependencyAuditor {
   void auditChannel(FeedWriter writer) {
     releaseReplacedDrafts(writer);
     Channel channel = writer.getChannel();
+    if (channel.hasRetentionPolicy()) {
+      recordAbsentDependencies(writer);
+    }
     Map<Integer, Entry> dependencies = unresolved.get(getAlias(channel.getId()));
     if (dependencies == null || !writer.isFeedComplete()) {
       return;
