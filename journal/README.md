@@ -358,7 +358,7 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [Many lost posts never released](bugs/order/many-lost-posts-never-released.md)
 - [Metered serves backlog](bugs/order/metered-serves-backlog.md)
 - [A post that names a retry's draft is held until its author returns (partly open)](bugs/order/named-retry-holds-stream.md)
-- [An eviction kept an author from releasing a lost post (open in part)](bugs/order/no-release-below-own-floor.md)
+- [Its own floor kept an author from releasing a lost post (open in part)](bugs/order/no-release-below-own-floor.md)
 - [Offers were forgotten with their peers](bugs/order/offers-forgotten-with-their-peers.md)
 - [Offline outbox fills with headers](bugs/order/offline-outbox-fills-with-headers.md)
 - [Offline posts stall catch up](bugs/order/offline-posts-stall-catch-up.md)
