@@ -41,3 +41,9 @@ Besides seed 404 above, six failed. All six pass on that build with these rules.
 | 1300, `store_failure` | An error of the model. An eviction deleted a segment during a backup, and the restored store rightly reported it as damaged. | The model accepts that report for exactly the segments that the backup has missed. | |
 
 A test of the first rule on whole nodes failed to reach it: a holder always offers the newest message, which then lies between the gaps.
+
+## 2,000 seeds from 3000042000000, at a9cfcd77
+| Seeds, less 3000042000000 | Cause | Change of the model |
+| --- | --- | --- |
+| 98, `page_order` | The documented limit of wrong clocks: a reply to a post from a fast clock sorted after a post of 14 s later, whose author was paused and had only just learned that clock. | The order by time is not required of a reply to such a post that the later author had not read. |
+| 224, `stream_error` | A backup lacked an evicted segment, as in seed 1300 above. The restored device was offline, and its device stream failed with `DAMAGED`, as `docs/storage.md` says. | That error is accepted until the device has been in a quiet period for 30 s. |

@@ -65,6 +65,9 @@ final class Device {
   /** Whether calls may fail because of an injected fault of the disk. */
   boolean hasDiskFault;
 
+  /** Whether a restored backup lacks a segment, and no {@link QuietPeriod} has had time for it. */
+  boolean isAwaitingRepair;
+
   private final World world;
   private final EventLoop loop;
   private final Map<ModelChannel, Following> followings = new HashMap<>();
@@ -270,10 +273,10 @@ final class Device {
 
   /** Returns whether an injected fault of the disk explains {@code failure}. */
   boolean isDiskFailure(Throwable failure) {
-    return hasDiskFault
-        && (failure instanceof StoreException
-            || (failure instanceof BalticException refusal
-                && refusal.getReason() == BalticException.Reason.DAMAGED));
+    return (hasDiskFault && failure instanceof StoreException)
+        || ((hasDiskFault || isAwaitingRepair)
+            && failure instanceof BalticException refusal
+            && refusal.getReason() == BalticException.Reason.DAMAGED);
   }
 
   void discardBackup() {
@@ -293,6 +296,7 @@ final class Device {
     syncStoreFiles();
     store.unsavedPosts.stream().forEach(post -> world.posts.get(post).mayBeReleased = true);
     store = usesBackup ? backup.copyStore() : new ModelStore();
+    isAwaitingRepair = !store.missingSegments.isEmpty();
     store.unsavedPosts.stream().forEach(post -> world.posts.get(post).isRestored = true);
     store.concurrentPosts.stream().forEach(post -> world.posts.get(post).isRestored = true);
     storeReplacedMillis = world.getTimeMillis();

@@ -92,7 +92,19 @@ final class PageCheck {
             && !other.isRestored
             && (post.readPosts.get(other.index)
                 || (post.postedMillis - ORDER_TOLERANCE_MILLIS > other.publishedMillis
-                    && hasOneWrongClockAtMost)));
+                    && hasOneWrongClockAtMost
+                    && !repliesToUnreadWrongClock(other, post))));
+  }
+
+  /**
+   * Returns whether {@code reply} follows a post with a wrong clock that the author of {@code
+   * later} had not read. The reply may then sort last; see the limits in docs/promises.md.
+   */
+  private boolean repliesToUnreadWrongClock(ModelPost reply, ModelPost later) {
+    return reply.readPosts.stream()
+        .filter(index -> !later.readPosts.get(index))
+        .mapToObj(world.posts::get)
+        .anyMatch(read -> read.channel == reply.channel && read.author.hasPostedWithWrongClock);
   }
 
   /** Checks that the messages on both devices have one order, apart from those of release 0.1.0. */

@@ -56,6 +56,12 @@ final class QuietPeriod {
     }
     awaitLinks();
     world.runFor(STEP_MILLIS);
+    for (Device device : onlineDevices) {
+      if (device.isAwaitingRepair) {
+        device.isAwaitingRepair = false;
+        device.application.endDiskFault();
+      }
+    }
     onlineDevices.forEach(this::checkClaims);
     // A node asks its peers about a pruned dependency only when a reader reaches it.
     onlineDevices.forEach(device -> device.application.deviceReader.readToEnd());
