@@ -262,6 +262,7 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [One slow follower delayed a digest for all](bugs/clients/slow-peer-delays-digest.md)
 - [A page of large messages never loads](bugs/clients/slow-tunnel-history-never-loads.md)
 - [Small faults of the release, the dashboard and the metrics](bugs/clients/small-faults-of-the-release.md)
+- [Four small wrong answers in recorded loads (fixed)](bugs/clients/small-wrong-answers-of-loads.md)
 - [A timed-out stage skipped a batch](bugs/clients/stage-timeout-skips-messages.md)
 - [A stale lock hangs the launcher](bugs/clients/stale-launcher-lock.md)
 - [Stalled clients shorten other clients' pages](bugs/clients/stalled-readers-shrink-pages.md)
