@@ -13,7 +13,7 @@ A capacity also expires in 3 s once the uplink has carried twice as much without
 | --- | --- | --- |
 | Before, on 39b34fda | 1 of 100 | 27 of 60 |
 | With the timer | 0 of 100 | 25 of 60 |
-| Also with the expiry at twice the rate | Not swept | 9 of 60 |
+| Also with the expiry at twice the rate | 0 of 100, on 1448192f | 9 of 60 |
 
 The second column came from a mistake in my sweep, which spared one member. In `SaturatedUplinkTest`, whose uplink is full, the expiry ended none of five measurements.
 

@@ -20,6 +20,7 @@ import io.balticrelay.protocol.membership.Search;
 import io.balticrelay.protocol.replication.RecruitFrame;
 import io.balticrelay.protocol.wire.Frame;
 import io.balticrelay.testbed.workload.AccessLink;
+import io.balticrelay.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -32,6 +33,21 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** How attachments get their holders, and keep them. */
 class AttachmentSavingTest extends AttachmentFixture {
+  @Test
+  @ExpectedFailure("a read error counts as damage until the next scan")
+  void authorCountsItsCopyOnceAReadErrorHasEnded() throws IOException {
+    startDevices(5);
+    author.hasDiskFault = true;
+    author.isUnreadable = path -> path.toString().contains("attachments");
+    String reference = putContent(createContent(PHOTO_BYTES));
+    world.runFor(3_000);
+
+    author.isUnreadable = path -> false;
+    world.runFor(1_000);
+
+    assertThat(getStatus(author, reference).storedBytes()).isEqualTo(PHOTO_BYTES);
+  }
+
   @Test
   void savesWithOneUploadAndWithoutPlaintextOnAnyDisk() throws IOException {
     startDevices(8);
