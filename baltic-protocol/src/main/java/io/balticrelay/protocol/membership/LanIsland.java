@@ -30,18 +30,13 @@ final class LanIsland {
 
   /**
    * Returns whether this member has had only links on its LAN, and a contact beyond it may yet
-   * provide one. A contact's silence counts only while this process has enough CPU time.
+   * provide one.
    */
   boolean checkEntryPending() {
     hadDistantLink =
         hadDistantLink
             || activeView.getLinks().stream().anyMatch(link -> link.isAnnounced && !link.isOnLan());
-    if (hadDistantLink) {
-      return false;
-    } else if (self.getClock().getLoadDelayMillis() > 0) {
-      entryStartMillis = self.getTimeMillis();
-    }
-    return Math.min(self.getTimeMillis() - entryStartMillis, contacts.getSilenceMillis())
+    return !hadDistantLink && Math.min(self.getTimeMillis() - entryStartMillis, contacts.getSilenceMillis())
             < ENTRY_TIMEOUT_MILLIS
         && contacts.hasDistantContact();
   }

@@ -261,6 +261,10 @@ final class SyncStateMachine {
       return (isCompared || nowMillis - comparisonStartMillis >= COMPARISON_TIMEOUT_MILLIS)
           && channel.countPeers(peer -> isBusySource(peer) && reportsUnknownMessages(peer)) == 0;
     }
+    if (isStarvedOnLan()) {
+      seedDeadlineMillis = nowMillis + SEED_TIMEOUT_MILLIS;
+      return false;
+    }
     boolean hasBusySource = channel.countPeers(this::isBusySource) > 0;
     boolean hasNoPeer = channel.getPeers().isEmpty();
     boolean isTimedOut = nowMillis >= seedDeadlineMillis;
@@ -280,6 +284,16 @@ final class SyncStateMachine {
         && nowMillis - comparisonStartMillis >= COMPARISON_TIMEOUT_MILLIS / 2
         && HolderScopes.isSearchComplete(channel)
         && channel.countPeers(ChannelPeer::isExpectingBacklog) == 0;
+  }
+
+  /**
+   * Returns whether only a seed can vouch for this member. Without enough CPU time, its handshakes
+   * and comparisons time out, except with the peers on its LAN, which may have returned with it.
+   */
+  private boolean isStarvedOnLan() {
+    return context.getLoadDelayMillis() > 0
+        && channel.countPeers(peer -> peer.getLink().getNeighbor().isOnLan()) > 0
+        && context.getOverlay().hasDistantContact();
   }
 
   private boolean isComparedSeed(ChannelPeer peer) {
