@@ -54,6 +54,11 @@ public interface Network {
 
   boolean isOnLink(InetAddress address);
 
+  /** Tells whether {@code address} is neither on a LAN of this device nor on the device itself. */
+  default boolean isDistant(InetAddress address) {
+    return !address.isLoopbackAddress() && !isOnLink(address);
+  }
+
   /** Returns false if the device has no address of the family of {@code address}. */
   boolean canReach(InetAddress address);
 

@@ -150,6 +150,11 @@ public abstract class PacedTransport implements Transport {
   }
 
   @Override
+  public final boolean isDistant(InetAddress address) {
+    return network.isDistant(address);
+  }
+
+  @Override
   public final boolean isUdpThrottled() {
     return udpMonitor.isThrottled();
   }

@@ -44,8 +44,7 @@ import org.jspecify.annotations.Nullable;
  * </ul>
  *
  * <p>A channel's <i>discovery is complete</i> once both directories know nobody else who can be
- * reached, or a neighbor in the channel says that its own is. The directories of a {@link
- * LanIsland} do not count while it may yet enter the fleet.
+ * reached, or a neighbor in the channel says that its own is.
  */
 final class PartitionRepair {
 
@@ -146,7 +145,6 @@ final class PartitionRepair {
   private final RouteDialer dialer;
   private final RootRoles roots;
   private final ContactProber prober;
-  private final LanIsland lanIsland;
   private final Consumer<ChannelId> completionListener;
   private final List<Directory> directories = new ArrayList<>();
   private final Map<ChannelId, Discovery> discoveries = new LinkedHashMap<>();
@@ -155,7 +153,6 @@ final class PartitionRepair {
   private List<ChannelId> holderScopes = List.of();
   private Search.Archive archive = Search.Archive.NONE;
   private final Set<ChannelId> scarceArchives = new LinkedHashSet<>();
-  private long entryPendingMillis = Long.MIN_VALUE;
 
   /**
    * Creates a repair that passes each channel whose discovery completes to {@code
@@ -183,7 +180,6 @@ final class PartitionRepair {
             roots,
             connectivity.getContacts(),
             connectivity.getContactSearch());
-    this.lanIsland = new LanIsland(self, activeView, connectivity.getContacts());
     this.completionListener = completionListener;
     Scopes.DIRECTORIES.forEach(scope -> directories.add(new Directory(scope)));
   }
@@ -275,7 +271,6 @@ final class PartitionRepair {
 
   /** Starts over, because this member has gained its first link or lost its last. */
   void restartDiscovery() {
-    lanIsland.restartEntry();
     discoveries.values().forEach(discovery -> discovery.restart(self.getTimeMillis()));
     renewArchive(archive.channels());
   }
@@ -388,7 +383,6 @@ final class PartitionRepair {
     Set<ChannelId> expectedChannels = new HashSet<>();
     dialer.getExpectedPeers().forEach(peer -> expectedChannels.addAll(peer.channels()));
     List<ChannelId> representedChannels = new ArrayList<>();
-    entryPendingMillis = lanIsland.checkEntryPending() ? nowMillis : entryPendingMillis;
     discoveries.forEach(
         (channel, discovery) -> {
           boolean hasLink = activeView.hasAliveLink(channel);
@@ -401,7 +395,7 @@ final class PartitionRepair {
           }
           discovery.isOverdue = nowMillis - discovery.confirmedMillis > MAX_UNCONFIRMED_MILLIS;
           discovery.isComplete &= !discovery.isOverdue;
-          if (nowMillis - Math.max(discovery.startMillis, entryPendingMillis) > MAX_DISCOVERY_MILLIS
+          if (nowMillis - discovery.startMillis > MAX_DISCOVERY_MILLIS
               && !discovery.isComplete
               && !discovery.isBlockedByFullDirectory()) {
             completeDiscovery(channel);
@@ -757,9 +751,7 @@ final class PartitionRepair {
         Registration registration = getRegistration(discovery);
         registration.isDirectoryFull = reply.isFull();
         registration.isConcluded =
-            reply.isConclusive()
-                && (outcome == Outcome.LINKED || outcome == Outcome.UNREACHABLE)
-                && !lanIsland.checkEntryPending();
+            reply.isConclusive() && (outcome == Outcome.LINKED || outcome == Outcome.UNREACHABLE);
         if (outcome == Outcome.LINKED || outcome == Outcome.VISITED) {
           discovery.confirmedMillis = reply.isConclusive() ? nowMillis : discovery.confirmedMillis;
           registration.attemptCount = 0;

@@ -36,6 +36,11 @@ public interface Transport {
   /** Tells whether {@code address} is in the prefix of a local interface other than loopback. */
   boolean isOnLink(InetAddress address);
 
+  /** Tells whether {@code address} is neither on a LAN of this device nor on the device itself. */
+  default boolean isDistant(InetAddress address) {
+    return !address.isLoopbackAddress() && !isOnLink(address);
+  }
+
   /**
    * Opens a signaling connection, without a ticket, to the first member that answers at one of
    * {@code candidates}. Here and in a ticket, all UDP candidates start at once. TCP candidates

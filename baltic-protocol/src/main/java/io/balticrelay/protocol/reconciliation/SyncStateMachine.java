@@ -261,7 +261,8 @@ final class SyncStateMachine {
       return (isCompared || nowMillis - comparisonStartMillis >= COMPARISON_TIMEOUT_MILLIS)
           && channel.countPeers(peer -> isBusySource(peer) && reportsUnknownMessages(peer)) == 0;
     }
-    if (isStarvedOnLan()) {
+    if (context.getOverlay().isLanEntryPending()) {
+      // The peers may have returned with this member, and lack the same messages.
       seedDeadlineMillis = nowMillis + SEED_TIMEOUT_MILLIS;
       return false;
     }
@@ -284,16 +285,6 @@ final class SyncStateMachine {
         && nowMillis - comparisonStartMillis >= COMPARISON_TIMEOUT_MILLIS / 2
         && HolderScopes.isSearchComplete(channel)
         && channel.countPeers(ChannelPeer::isExpectingBacklog) == 0;
-  }
-
-  /**
-   * Returns whether only a seed can vouch for this member. Without enough CPU time, its handshakes
-   * and comparisons time out, except with the peers on its LAN, which may have returned with it.
-   */
-  private boolean isStarvedOnLan() {
-    return context.getLoadDelayMillis() > 0
-        && channel.countPeers(peer -> peer.getLink().getNeighbor().isOnLan()) > 0
-        && context.getOverlay().hasDistantContact();
   }
 
   private boolean isComparedSeed(ChannelPeer peer) {

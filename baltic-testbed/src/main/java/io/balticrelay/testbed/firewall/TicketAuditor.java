@@ -142,6 +142,11 @@ public final class TicketAuditor implements Transport {
   }
 
   @Override
+  public boolean isDistant(InetAddress address) {
+    return transport.isDistant(address);
+  }
+
+  @Override
   public UplinkStatus getUplinkStatus() {
     return transport.getUplinkStatus();
   }

@@ -79,6 +79,11 @@ public final class LocalAddresses {
     return false;
   }
 
+  /** Behind an emulated interface, loopback addresses stand for other devices. */
+  boolean isDistant(InetAddress address) {
+    return (emulatedInterface != null || !address.isLoopbackAddress()) && !isOnLink(address);
+  }
+
   /** Returns whether two addresses are of one family and agree in {@code bitCount} leading bits. */
   public static boolean sharesPrefix(byte[] first, byte[] second, int bitCount) {
     if (first.length != second.length || bitCount < 1 || bitCount > Byte.SIZE * first.length) {

@@ -289,6 +289,11 @@ final class NettyNetwork implements Network {
   }
 
   @Override
+  public boolean isDistant(InetAddress address) {
+    return localAddresses.isDistant(address);
+  }
+
+  @Override
   public boolean canReach(InetAddress address) {
     return localAddresses.canReach(address);
   }
