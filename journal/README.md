@@ -316,6 +316,7 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [A restart forgot the punch budget](bugs/network/punch-budget-restart.md)
 - [Nobody dialed a new contact at a revoked one's address](bugs/network/revoked-contact-replaced.md)
 - [Returns through one saturated relay missed their deadline](bugs/network/saturated-relay.md)
+- [Phones that returned together at a site claimed `caughtUp` eight hours behind](bugs/network/site-return-claims-caught-up.md)
 - [A shortage of CPU time lowered the uplink's estimate for minutes](bugs/network/stall-lowers-uplink-capacity.md)
 - [Comparisons of statements filled a slow uplink](bugs/network/statements-fill-slow-uplink.md)
 - [A stall that no timer noticed lowered the uplink's estimate for a minute (open in part)](bugs/network/unnoticed-stall-lowers-uplink-capacity.md)
