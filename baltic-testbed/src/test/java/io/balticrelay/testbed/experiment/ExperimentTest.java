@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.balticrelay.testbed.check.RunResult;
 import io.balticrelay.testbed.simulator.Problems;
 import io.balticrelay.testbed.simulator.TreeMode;
-import io.balticrelay.testing.ExpectedFailure;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -83,7 +82,6 @@ class ExperimentTest {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})
-  @ExpectedFailure("shuffles give less than a third of the repairs of some seeds")
   void shufflesGiveAThirdOfEachSeedsRepairs(int seed) {
     List<Long> counts = getRepairResult(seed).repairLinkCounts();
 

@@ -13,6 +13,7 @@ import io.balticrelay.protocol.wire.Frame;
 import io.balticrelay.testbed.workload.Event;
 import io.balticrelay.testbed.workload.LocalNetwork;
 import io.balticrelay.testbed.workload.Micros;
+import io.balticrelay.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiPredicate;
@@ -57,6 +58,28 @@ class SiteReturnTest {
           (phone, frame) -> !phone.equals(phones.get(0)) || isDataPlaneFrame(frame));
 
       assertClaimsAreTrue(simulation, stallMillis, entrySeconds);
+    }
+  }
+
+  @Test
+  @ExpectedFailure("after the LAN entry's timeout, the members of a site confirm one another")
+  void isNotCaughtUpBeforeAComparisonThatFollowsTheEntryTimeout() {
+    isNotCaughtUpBeforeTheOnlyDistantLinkIsCompared(0, 45);
+  }
+
+  @Test
+  @ExpectedFailure("a shortage of CPU time extends the LAN entry to 5 minutes")
+  void isCaughtUpAtASiteWithoutAnUplinkDespiteStalls() {
+    scenario.addPartition(0, 100, phones);
+    try (Simulation simulation = createSimulation(scenario)) {
+      for (int millis = 2_000; millis < 60_000; millis += STEP_MILLIS) {
+        simulation.runUntil(1_000L * millis);
+        phones.forEach(phone -> simulation.getDevice(phone).stallProcess(290_000));
+      }
+
+      for (int phone : phones) {
+        assertThat(getCrewStatus(simulation, phone).isCaughtUp()).as("d%d", phone).isTrue();
+      }
     }
   }
 
