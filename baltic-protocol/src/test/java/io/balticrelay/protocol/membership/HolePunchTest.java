@@ -172,6 +172,30 @@ class HolePunchTest {
     assertThat(minor.transport.startedPunches).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({"12", "11"})
+  void keepsTheLargestBacklogWhileItsSourcesRejectPunchesOrItsRequestFalls(int laterLinkCount) {
+    ChannelId beta = ChannelId.fromName("beta");
+    network.addMembers(2, PUBLIC, LAPTOP);
+    TestMember major = addMember(CONE);
+    TestMember minor = network.addMember(CONE, LAPTOP, "beta");
+    TestMember firstPhone = addMember(SYMMETRIC);
+    runCatchUp(firstPhone, 1);
+    exhaustLease(major);
+    firstPhone.isRunning = false;
+    TestMember phone = network.addMember(SYMMETRIC, PHONE, "alpha", "beta");
+    network.runFor(5000);
+    assertThat(phone.getPeers()).contains(major.id, minor.id);
+
+    for (int elapsedSeconds = 0; elapsedSeconds < 20; elapsedSeconds++) {
+      phone.membership.requestSources(ALPHA, elapsedSeconds == 0 ? 12 : laterLinkCount);
+      phone.membership.requestSources(beta, 3);
+      network.runFor(1000);
+    }
+
+    assertThat(minor.transport.startedPunches).isEmpty();
+  }
+
   @Test
   void probesNoPortsOfANatThatHasRefusedTheSockets() {
     network.addMembers(2, PUBLIC, LAPTOP);
