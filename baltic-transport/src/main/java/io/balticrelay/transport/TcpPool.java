@@ -94,6 +94,11 @@ final class TcpPool {
       return;
     }
     stripes.bulkBytes = 0;
+    // TCP wins many races at a busy relay. The stripes of those links would exhaust the relay's
+    // MAX_OPTIONAL_COUNT, which the devices without UDP need.
+    if (transport.udpMonitor.isUdpWorking()) {
+      return;
+    }
     int stripeCount = 0;
     for (StripeSet other : stripeSets.values()) {
       stripeCount += other.sockets.size();

@@ -103,6 +103,7 @@ final class UdpMonitor {
   private long verdictEndMicros = Long.MIN_VALUE;
   private List<InetSocketAddress> verdictAddresses = List.of();
   private boolean isThrottled;
+  private boolean hasUdpPath;
   private long throttleMicros;
   private long tcpSeenMicros;
   private long dialedMicros = Long.MIN_VALUE / 2;
@@ -113,6 +114,11 @@ final class UdpMonitor {
 
   boolean isThrottled() {
     return isThrottled;
+  }
+
+  /** Tells whether UDP has lately delivered packets from beyond the LAN, and is not throttled. */
+  boolean isUdpWorking() {
+    return hasUdpPath && !isThrottled;
   }
 
   /** Tells whether a connection with {@code host} needs the fallback to use UDP. */
@@ -144,11 +150,15 @@ final class UdpMonitor {
     periodStartMicros = nowMicros;
     Direction inbound = new Direction();
     Direction outbound = new Direction();
+    hasUdpPath = false;
     for (PacedConnection connection : transport.connections.getAll()) {
       Candidate path = connection.getPath();
       if (connection.isEstablished() && path.isTcp()) {
         tcpSeenMicros = Math.max(tcpSeenMicros, connection.receivedMicros);
       } else if (connection.isEstablished() && connection.usesUplink()) {
+        hasUdpPath |=
+            path.kind() != Candidate.Kind.TUNNEL
+                && nowMicros - connection.receivedMicros < CONNECT_TIMEOUT_MICROS;
         InetAddress host = path.address().getAddress();
         long queueMicros = connection.sender.getRoundTrip().getInboundQueueMicros();
         // A busy relay drops packets itself, whereas its padding would pass its scheduler.

@@ -178,6 +178,33 @@ class TcpPathTest {
     assertThat(contact.transport.hasTcpCapacity()).isFalse();
   }
 
+  @Test
+  void devicesWithWorkingUdpLeaveTheStripesToOneWithout() {
+    List<Candidate> tcpPath = List.of(new Candidate(Candidate.Kind.TCP, contact.address));
+    VirtualHost udpPeer = new VirtualHost(clock);
+    for (int index = 0; index < 12; index++) {
+      VirtualHost laptop = new VirtualHost(clock);
+      laptop.transport.dialContact(tcpPath);
+      Connection udpConnection =
+          laptop.transport.dialContact(List.of(Candidate.createDirect(udpPeer.address)));
+      clock.repeatTask(
+          1000, () -> udpConnection.sendFrame(TestFrame.createRandom(Lane.CONTROL, 10, 1)));
+    }
+    clock.runFor(5000);
+    clock.repeatTask(
+        200,
+        () ->
+            contact.connected.forEach(
+                end -> end.sendFrame(TestFrame.createRandom(Lane.BULK, 20_000, 1))));
+    clock.runFor(4000);
+
+    phone.transport.dialContact(tcpPath);
+    clock.runFor(4000);
+
+    assertThat(phone.tcpSockets).hasSize(1 + 24);
+    assertThat(contact.tcpSockets).hasSize(12 + 1 + 24);
+  }
+
   @ParameterizedTest
   @EnumSource(names = {"TCP", "RELAY_TCP"})
   void linksShareOneConnectionExceptWhileTheyCarryBulkData(Candidate.Kind kind) {
