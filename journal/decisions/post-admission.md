@@ -40,7 +40,7 @@ One run each, of that load on four real nodes, on five cores that other tests we
 | No overload within 2 s after the queue has drained (chosen) | 4,000 | None in 322 |
 
 The first two failed because the rate of such a client is bound by latency, so no estimate of it predicts the queue's age. The rest of the difference to 4dfb187f is in the
-wait for `saved`, 0.3 to 1.8 s instead of 0.2 to 0.4 s. Presumably it is the [load delay](load-delay.md), which the client's own batches raise; that was not traced.
+wait for `saved`, 0.3 to 1.8 s instead of 0.2 to 0.4 s. It is the [load delay](load-delay.md), which the client's own batches raise; see [post-cost.md](post-cost.md).
 
 In the overload above, three alternating pairs saved 43,084, 45,093 and 31,004 posts before, and 39,966, 35,834 and 41,836 after. The save p99 was 1.8 to 2.5 s before,
 and 2.0 to 3.6 s after: a sudden overload is now refused after 2 s at the earliest.
