@@ -80,6 +80,7 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [Repair from the passive view](decisions/passive-view.md)
 - [A phone's budgets: caches, on-demand channels and pages from peers](decisions/phone-budgets.md)
 - [Refusing posts while the CPU is short](decisions/post-admission.md)
+- [The cost of a post](decisions/post-cost.md)
 - [An author's order across channels and forks](decisions/post-order.md)
 - [Private channels](decisions/private-channels.md)
 - [Private channels: late encryption, linked keys and quotas](decisions/private-keys-and-quotas.md)
