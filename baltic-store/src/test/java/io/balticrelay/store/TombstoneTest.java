@@ -12,6 +12,7 @@ import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.protocol.message.Post;
 import io.balticrelay.store.file.Disk;
 import io.balticrelay.store.index.Tombstones;
+import io.balticrelay.store.record.Arrival;
 import io.balticrelay.store.record.StoredMessage;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -128,6 +129,38 @@ class TombstoneTest {
     pruneAll();
 
     assertThat(store.getLog().findRepeatMarks(ownFeed.get(0).post(), null)).isEqualTo(expected);
+  }
+
+  @Test
+  void withholdsOwnDraftBelowTheFloorIfBackupLacksItsTombstone() throws IOException {
+    List<TestMessage> ownFeed = TestMessage.createTimedFeed(ALICE, 3);
+    store.appendSingly(ownFeed.subList(0, 2));
+    pruneAll();
+    for (Path run : TestStore.listFiles(store.directory, ".*tombstones")) {
+      Files.delete(run);
+    }
+    store.restartStore();
+    TestMessage repeat = signOwnDraft(ownFeed.get(1), ownFeed.get(0).post());
+
+    store.appendSingly(List.of(repeat, signOwnDraft(repeat, ownFeed.get(2).post())));
+
+    ChannelReader reader = store.getReader();
+    assertThat(reader.isGap(3)).isTrue();
+    assertThat(reader.read(3, 9, 999))
+        .extracting(StoredMessage::arrival)
+        .containsExactly(Arrival.BACKFILL, Arrival.IN_ORDER);
+  }
+
+  /** Keeps the timestamp of {@code draft}, as a reloaded draft does. */
+  private TestMessage signOwnDraft(TestMessage parent, Post draft) {
+    MessageHeader header =
+        new MessageHeader(
+            draft.header().timestampMillis(),
+            parent.post().header().clock() + 1,
+            List.of(),
+            0,
+            store.getLog().findRepeatMarks(draft, null));
+    return TestMessage.create(ALICE, parent, draft.withHeader(header));
   }
 
   @Test

@@ -137,7 +137,8 @@ public final class FeedMatcher {
   private boolean withholdPossibleRepeats(
       RecordHeader header, MessageRange range, Tombstones tombstones, boolean hasRetention)
       throws IOException {
-    if (!tombstones.hasDroppedRows()) {
+    long lostMillis = findLostTombstoneMillis(header, tombstones);
+    if (!tombstones.hasDroppedRows() && lostMillis < 0) {
       return false;
     }
     boolean mayRepeat = mayRepeatWithoutFork(range, hasRetention);
@@ -155,7 +156,8 @@ public final class FeedMatcher {
               && feed.getBranches().get(branch).hasSequence(range.firstSequence() + index))
           || (!mayRepeat
               && HeaderExtension.getKnownBranchEnds(post.header()).containsAll(sideBranchEnds))
-          || !PostCopies.mayHaveDroppedTombstone(tombstones, feed.getAuthor(), post)) {
+          || (header.timestamps()[index] > lostMillis
+              && !PostCopies.mayHaveDroppedTombstone(tombstones, feed.getAuthor(), post))) {
         continue;
       }
       boolean isRepeat = HeaderExtension.isRepeat(post.header());
@@ -169,6 +171,24 @@ public final class FeedMatcher {
               isRepeat ? Placement.getArrival(placement) : Arrival.BACKFILL);
     }
     return isAnyWithheld;
+  }
+
+  /**
+   * Returns the timestamp up to which own messages were pruned, if {@code header} starts no later
+   * and their tombstones may be lost; or else -1. A restored outbox can have their drafts.
+   */
+  private long findLostTombstoneMillis(RecordHeader header, Tombstones tombstones)
+      throws IOException {
+    long prunedMillis = -1;
+    for (Branch branch : feed.getBranches()) {
+      prunedMillis =
+          branch.isPruned() ? Math.max(prunedMillis, branch.getFloorTimestamp()) : prunedMillis;
+    }
+    return header.timestamps()[0] <= prunedMillis
+            && tombstones.isOwn(feed.getAuthor())
+            && tombstones.mayLackOwnPost(records.getView().getFloor().lastOffset())
+        ? prunedMillis
+        : -1;
   }
 
   /**

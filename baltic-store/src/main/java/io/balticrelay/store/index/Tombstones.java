@@ -138,6 +138,10 @@ public final class Tombstones {
     return filter != null;
   }
 
+  boolean isOwn(MemberId author) {
+    return author.equals(context.self());
+  }
+
   /** Returns false only if no row of {@code post} was dropped. Own posts keep their rows. */
   boolean mayHaveDroppedPost(MemberId author, Post post) throws IOException {
     SortedRun current = filter;
