@@ -47,3 +47,11 @@ A test of the first rule on whole nodes failed to reach it: a holder always offe
 | --- | --- | --- |
 | 98, `page_order` | The documented limit of wrong clocks: a reply to a post from a fast clock sorted after a post of 14 s later, whose author was paused and had only just learned that clock. | The order by time is not required of a reply to such a post that the later author had not read. |
 | 224, `stream_error` | A backup lacked an evicted segment, as in seed 1300 above. The restored device was offline, and its device stream failed with `DAMAGED`, as `docs/storage.md` says. | That error is accepted until the device has been in a quiet period for 30 s. |
+| 1000, `page_order` | As 98; the later author had lost its store. | As 98. |
+| 928, `false_pruned` | A restored author had signed two posts again, and retention removed those copies before the reader got them. No device can tell that they were repeats. | A post that may be repeated counts as unread. |
+| 1138, `device_order` | The model ran `forget-backlog` on an author, which then released a lost post. A holder returned later. | Such a post counts as released. |
+
+Seed 933, `duplicate`, is a fault of the product. A cache was restored from a backup with a draft and with the floor of its eviction, but without its tombstone.
+It signed the draft again and marked it as a possible repeat, so its peers omitted it, but its own stream delivered it twice. If own tombstones may be lost, an own post
+whose timestamp is not above the pruned ones is now backfill behind a gap (`TombstoneTest.withholdsOwnDraftBelowTheFloorIfBackupLacksItsTombstone`).
+A retry by its key has a new timestamp, so that author's own stream would still repeat it. Withholding every marked post was rejected: the mark is permanent.

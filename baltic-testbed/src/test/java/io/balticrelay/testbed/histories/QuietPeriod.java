@@ -340,6 +340,8 @@ final class QuietPeriod {
       world.forgottenBacklogExcuseCount++;
       world.traceStep("%s forgets the backlog of %s", post.author, post.channel);
       world.awaitResult(post.author.getNode().forgetBacklog(post.channel.name));
+      // The operator has declared them lost, so their author releases them.
+      listUnreachablePosts(post.author, post.channel).forEach(lost -> lost.mayBeReleased = true);
     }
     world.runFor(STEP_MILLIS);
     for (ModelPost post : blockedPosts) {
@@ -354,19 +356,24 @@ final class QuietPeriod {
    * online. Promise 2 lets only an operator end that wait.
    */
   private boolean isAwaitingUnreachablePost(Device author, ModelChannel channel) {
-    BitSet heldPosts = new BitSet();
-    onlineDevices.forEach(device -> heldPosts.or(device.store.heldPosts));
-    onlineDevices.forEach(device -> device.store.offsets.keySet().forEach(heldPosts::set));
     ChannelProgress progress = readStatus(author).channels().get(channel.name);
     return progress != null
         && progress.syncState() == SyncState.BEHIND
-        && channel.posts.stream()
-            .anyMatch(
-                post ->
-                    post.author == author
-                        && post.savedMillis <= author.storeReplacedMillis
-                        && !world.mayBePruned(post)
-                        && !heldPosts.get(post.index));
+        && !listUnreachablePosts(author, channel).isEmpty();
+  }
+
+  private List<ModelPost> listUnreachablePosts(Device author, ModelChannel channel) {
+    BitSet heldPosts = new BitSet();
+    onlineDevices.forEach(device -> heldPosts.or(device.store.heldPosts));
+    onlineDevices.forEach(device -> device.store.offsets.keySet().forEach(heldPosts::set));
+    return channel.posts.stream()
+        .filter(
+            post ->
+                post.author == author
+                    && post.savedMillis <= author.storeReplacedMillis
+                    && !world.mayBePruned(post)
+                    && !heldPosts.get(post.index))
+        .toList();
   }
 
   /**
