@@ -14,6 +14,7 @@ import io.balticrelay.store.file.Disk;
 import io.balticrelay.store.index.Tombstones;
 import io.balticrelay.store.record.Arrival;
 import io.balticrelay.store.record.StoredMessage;
+import io.balticrelay.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -133,13 +134,7 @@ class TombstoneTest {
 
   @Test
   void withholdsOwnDraftBelowTheFloorIfBackupLacksItsTombstone() throws IOException {
-    List<TestMessage> ownFeed = TestMessage.createTimedFeed(ALICE, 3);
-    store.appendSingly(ownFeed.subList(0, 2));
-    pruneAll();
-    for (Path run : TestStore.listFiles(store.directory, ".*tombstones")) {
-      Files.delete(run);
-    }
-    store.restartStore();
+    List<TestMessage> ownFeed = pruneTwoOwnPostsWithoutTombstones();
     TestMessage repeat = signOwnDraft(ownFeed.get(1), ownFeed.get(0).post());
 
     store.appendSingly(List.of(repeat, signOwnDraft(repeat, ownFeed.get(2).post())));
@@ -149,6 +144,29 @@ class TombstoneTest {
     assertThat(reader.read(3, 9, 999))
         .extracting(StoredMessage::arrival)
         .containsExactly(Arrival.BACKFILL, Arrival.IN_ORDER);
+  }
+
+  @Test
+  @ExpectedFailure("a retry has a new timestamp, so only its lost tombstone could identify it")
+  void deliversNoOwnRetryIfBackupLacksItsTombstone() throws IOException {
+    List<TestMessage> ownFeed = pruneTwoOwnPostsWithoutTombstones();
+    Post retry = ownFeed.get(0).post().withHeader(ownFeed.get(2).post().header());
+
+    store.appendSingly(List.of(signOwnDraft(ownFeed.get(1), retry)));
+
+    assertThat(store.getReader().read(2, 9, 999)).isEmpty();
+  }
+
+  /** Returns those two posts, and a later one that the log lacks. */
+  private List<TestMessage> pruneTwoOwnPostsWithoutTombstones() throws IOException {
+    List<TestMessage> ownFeed = TestMessage.createTimedFeed(ALICE, 3);
+    store.appendSingly(ownFeed.subList(0, 2));
+    pruneAll();
+    for (Path run : TestStore.listFiles(store.directory, ".*tombstones")) {
+      Files.delete(run);
+    }
+    store.restartStore();
+    return ownFeed;
   }
 
   /** Keeps the timestamp of {@code draft}, as a reloaded draft does. */
