@@ -60,7 +60,7 @@ A sync takes 0.2 to 0.4 ms on this disk. On a slow one the cost is that disk's s
 
 A client that posts 200 requests of 1,000 lines, and awaits the saves after every fifth, needs 36.5 and 40.1 s; 4dfb187f needs 21.3, for about the same CPU time. Its requests
 raise the [load delay](load-delay.md), and the 232 drafts that three full batches leave over then wait for it, for up to 1.5 s. If such a remainder does not wait, the
-client needs 22.0 and 22.9 s. That changes the protocol's timing and has no test of its own, so it is [a patch](../plans/full-batch-remainder.patch).
+client needs 22.0 and 22.9 s. That rule is adopted (`PostCoalescingTest`).
 
 ## Not adopted
 

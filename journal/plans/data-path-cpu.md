@@ -26,7 +26,6 @@ The targets compare with 4dfb187f. "Idle" is f09fb57d on an idle machine, before
 
 ## First
 
-- Apply [full-batch-remainder.patch](full-batch-remainder.patch) with a deterministic test. Without it, a bulk loader that awaits its saves takes 1.8 times as long as with 4dfb187f.
 - Skip the lookups of a post's id where the node has just drawn it at random, and look up the others once.
 
 ## Next steps, largest first

@@ -54,6 +54,19 @@ class PostCoalescingTest {
   }
 
   @Test
+  void remainderOfAFullBatchDoesNotWaitForTheLoadDelay() {
+    int postCount = 1_000; // Three full batches and a remainder.
+    author.loadDelayMillis = 1_500;
+
+    for (int index = 0; index < postCount; index++) {
+      author.service.postMessage(channels.get(0), fleet.createPost(100), failure -> {});
+    }
+    fleet.advanceTime(500);
+
+    assertThat(author.store.openLog(channels.get(0)).getMessageCount()).isEqualTo(postCount);
+  }
+
+  @Test
   void savedPostsLeaveTheStoredDependencies() {
     postToChannels(channels.subList(0, 3));
 
