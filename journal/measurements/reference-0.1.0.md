@@ -176,7 +176,7 @@ bin/baltic fleet report results-*/ --out merged
 **Promise 2 was missed by 4 of 5,927 returns** (5 `incomplete_after_60_s`). Each was on a machine whose core was saturated
 for most of its 60 s: one eight-hour phone, two phones in the churn minute that shared the core with a contact, and one on a
 machine that was restarting all its devices. The other four promises held in 143,667 saved posts and 58 million live
-deliveries. [The merged report](../../docs/reports/phases-20000-devices-1000-machines.json) counts 2,188 exemptions without a route, and
+deliveries. [The merged report](phases-20000-devices-1000-machines.json) counts 2,188 exemptions without a route, and
 24 without a holder for all or part of 60 s.
 
 | Phase | Machines busy: median, busiest | `catch_up_excess_s` p50 / p99 | Healthy `live_delivery_ms` p50 / p99 | `save_ms` p99 | Longest `isolation_s` |
@@ -198,7 +198,7 @@ start. The test network adds 2 ms to a round trip, and can delay the first packe
 
 #### Smaller steps
 
-[A plot](../../docs/reports/real-fleet-sizes.html) shows the measures of the `phases` runs against fleet size.
+[A plot](real-fleet-sizes.html) shows the measures of the `phases` runs against fleet size.
 
 | Run | Commit | Result |
 | --- | --- | --- |
@@ -206,7 +206,7 @@ start. The test network adds 2 ms to a round trip, and can delay the first packe
 | The same with the stores on its one disk, 120 s, seed 72 | 9fa8b40 | No violation, but the disk is saturated: excess p99 9.1 s, live p99 6,128 ms. |
 | 10 one-core machines, 150 posts/s; all lose power three times, and each time an author loses its disk | f71947c | No violation in 14,083 saved posts. |
 | 10 one-core, 4 GiB machines, 200 devices, `phases` (seed 62); one machine really loses power | 664207f | No violation. Excess 2.8 / 35.8 s. |
-| 100 such machines, 2,000 devices (seed 61), without the priority for new processes | 16c517a | No violation. Excess 5.2 / 43.0 s. [Report](../../docs/reports/phases-2000-devices-100-machines.json). |
+| 100 such machines, 2,000 devices (seed 61), without the priority for new processes | 16c517a | No violation. Excess 5.2 / 43.0 s. [Report](phases-2000-devices-100-machines.json). |
 | 300 such machines, 6,000 devices (seed 64), also without it | 041a877 | **One isolation of 31.9 s**, of a process that started on a saturated core. Excess 5.5 / 40.1 s. |
 
 ### Loopback catch-up beside other systems

@@ -17,7 +17,7 @@ time in which a thread is runnable, *on disk* while a thread is in uninterruptib
 round trips of 70 ms. The least CPU time of a one-hour return, 0.4 s for decryption, hashing and writing, overlaps with that. Sources' uplinks do not bind: they were 4% used,
 and the public ones 13%. The limit ignores faults, so a return in the partition cannot reach it.
 
-## The table
+## The table: 10,000 devices on 500 one-core machines
 
 **1,000 machines were not available; 500 were the most.** This is `phases` with 10,000 devices, seed 63, on 500 one-core virtual machines, at the brief's 20 devices for each core.
 Real processes, one run, without CPU priorities; 25 machines lost power from t = 493 to 513 s. The code is 5995b454 with an early form of [the rule for sites](../bugs/network/site-return-claims-caught-up.md),
@@ -47,7 +47,7 @@ The groups are ranked by the time beyond the limit. Only a process's first 120 s
 the start and the application 0.4, and the collector 0.3. While such a return ran, its core spent 39% on it, 25% on the other nodes, 18% on sending and receiving outside the nodes
 (the tunnel and the kernel, with the runner), and 7% in the hypervisor; 10% was idle. The median machine was idle for 67% of the steady phase and 49% of the churn: the capacity exists, on other machines.
 
-## Why the last ones were last
+### Why the last ones were last
 
 71 returns took over 60 s. The run has 233 violations: 161 `incomplete_after_60_s`, 38 `lost`, 18 isolations and 16 `half_done`. The checker counts `lost` for a session that ends while it still lacks
 a reachable message, and the ten listed examples are all of that kind. There is no wrong order, gap, duplicate, corrupt message, false `caughtUp` or crash. The slightly earlier
@@ -64,6 +64,48 @@ a reachable message, and the ten listed examples are all of that kind. There is 
 The second cause is partly the testbed's: a real dead contact has no 19 other devices on its core. The fleet now drops those packets after the sender's uplink, as it did for a silent contact.
 **That is no gain of the product,** which still sends a dead contact about 0.3 packets a second for each online member.
 Starved authors also recruited 233 replicas, against none in simulation; the run fetched 9% more messages.
+
+## The brief's fleet: 20,000 devices on 500 two-core machines
+
+A second request for 1,000 machines, half an hour later, was refused too. This run has the file of 0.1.0's run (seed 63) and as many cores, but 40 devices on each of 500 machines. **It does not replace the run on 1,000 one-core
+machines:** a return can use a second core, and fewer packets cross between machines. Real processes at da56ccb1, one run, with the testbed's change for killed contacts; 25 machines lost power from t = 487 to 507 s.
+With two cores, a process can compute on both at once, which understates its wait for a core.
+
+| Returns that began in the phase | Steady | Churn | Power loss | Partition | Recovery | All |
+| --- | --- | --- | --- | --- | --- | --- |
+| Finished, with a new process | 1,591 | 2,444 | 1,141 | 225 | 327 | 5,728 of 5,905 |
+| **Caught up: 50% / 90% / last, s** | **10.1 / 32.7 / 123** | 8.6 / 20.4 / 362 | 9.8 / 34.7 / 99 | 34.9 / 57.6 / 80 | 9.1 / 15.4 / 44 | 9.4 / 31.7 / 362 |
+| **Limit: 50% / 90% / last, s** | **6.9 / 20.9 / 31** | 4.3 / 7.8 / 15 | 0.6 / 7.4 / 19 | 6.2 / 9.5 / 15 | 6.0 / 9.2 / 18 | 5.2 / 10.4 / 31 |
+| **Time / own limit: 50% / 90% / 99%** | **1.3 / 1.9 / 5.1** | 2.0 / 6.1 / 25 | 3.5 / 60 / 129 | 5.1 / 11 / 12 | 1.4 / 2.4 / 5.5 | 1.7 / 8.9 / 74 |
+| Process started: 50% / 90% / last, s | 0.8 / 1.7 / 15 | 1.1 / 3.9 / 21 | 1.1 / 9.3 / 16 | 0.8 / 2.6 / 20 | 0.9 / 2.1 / 10 | 1.0 / 4.6 / 21 |
+| First link | 1.1 / 2.2 / 18 | 1.5 / 4.8 / 28 | 1.6 / 12.2 / 31 | 1.4 / 4.0 / 52 | 1.2 / 2.8 / 13 | 1.3 / 6.1 / 52 |
+| First message | 1.7 / 3.4 / 30 | 2.3 / 7.1 / 67 | 2.3 / 19.7 / 54 | 2.0 / 5.8 / 55 | 1.8 / 4.2 / 20 | 2.0 / 9.0 / 67 |
+| Slowest 1% caught up after, s | 49 | 82 | 70 | 65 | 28 | 68 |
+| The first 90%, mean s: computing | 7.3 | 4.6 | 3.9 | 7.1 | 5.6 | 5.6 (51%) |
+| Waiting for a core | 3.2 | 3.2 | 7.2 | 6.6 | 2.1 | 3.8 (35%) |
+| On disk | 0.1 | 0.0 | 0.0 | 0.2 | 0.1 | 0.1 (1%) |
+| Waiting for the network | 2.2 | 0.9 | 0.7 | 18.6 | 1.5 | 1.4 (13%) |
+| The last 1%, mean s: computing; waiting for a core; for the network | 20; 46; 1 | 17; 118; 0 | 8; 73; 0 | 13; 30; 27 | 12; 24; 0 | 14; 88; 1 |
+| A live message on healthy devices, p50 / p99, ms | 205 / 741 | 232 / 1,663 | 217 / 8,782 | 216 / 3,998 | 228 / 1,819 | 216 / 1,532 |
+| A save, p50 / p99, ms | 99 / 631 | 116 / 2,408 | 106 / 10,551 | 127 / 4,915 | 106 / 1,171 | 106 / 1,761 |
+
+**It has 239 violations:** 202 `incomplete_after_60_s`, 22 `lost`, 8 isolations and 7 `half_done`. Again there is no wrong order, gap, duplicate, corrupt message, false `caughtUp` or crash, and the ten listed `lost`
+are sessions that ended while they were still fetching. The nodes took 256,234 s of CPU time; 0.1.0 took 256,091 s for the same file.
+
+My prediction was half right. The shared run queue halved the median's delay, from 6.2 to 3.1 s, and left the tail as it was, because these machines lost more time to their hypervisor. The 94 returns that took over 60 s:
+
+| Their machine | Machines | Late returns |
+| --- | --- | --- |
+| **Slower:** the hypervisor took at least 20% of the run, and on the worst ones 27 to 53% of each phase | 59 | 38 of 616 (6.2%) |
+| It took 10 to 20% | 101 | 9 of 1,066 (0.8%) |
+| It took less | 315 | 15 of 3,377 (0.4%) |
+| **A fault:** it lost power. 15 are on one machine, of which the hypervisor took 19% | 25 | 21 of 567 (3.7%) |
+| **Waiting for others:** any machine, from t = 545 s to the partition's end | | 11 of 279 (3.9%) |
+
+Three machines have all the listed `lost` and `half_done`, and seven of the eight isolations. One of them was saturated from the churn to the end, and its returns took over 400 s. I did not separate how much of that
+load was the product's own retries. The machines of killed contacts no longer stand out (7 of 276 returns were late).
+
+The runs cost 212 and 406 core-hours, and those of `morning` 68.
 
 ## Pushing further: a mass return
 
@@ -83,7 +125,7 @@ the simulator charges no CPU time: [starved phones at one site vouched for one a
 
 ## What stands in the way
 
-The steady phase is within twice its limit at the median, and 2.3 times at 90%. The faults are not, because a return's CPU time is 13 times its floor and has a fixed part of 4 to 5 s.
+On one core the steady phase takes 1.5 times its limit at the median, and 2.3 times at 90%. The faults are not, because a return's CPU time is 13 times its floor and has a fixed part of 4 to 5 s.
 
 - **The JIT compiler** is a quarter of a return, and 40% of a short one. [Every threshold](../decisions/data-path-cpu.md) from 8 to 1,000 calls was tried; higher ones only move the time to the interpreter.
   It takes ahead-of-time compilation, which Java 17 lacks.
