@@ -102,10 +102,10 @@ My prediction was half right. The shared run queue halved the median's delay, fr
 | **A fault:** it lost power. 15 are on one machine, of which the hypervisor took 19% | 25 | 21 of 567 (3.7%) |
 | **Waiting for others:** any machine, from t = 545 s to the partition's end | | 11 of 279 (3.9%) |
 
-Three machines have all the listed `lost` and `half_done`, and seven of the eight isolations. One of them was saturated from the churn to the end, and its returns took over 400 s. I did not separate how much of that
+Three machines have all the listed `lost` and `half_done`, and seven of the eight isolations. One of them was saturated from the churn to the end, and a return there was unfinished after 413 s. I did not separate how much of that
 load was the product's own retries. The machines of killed contacts no longer stand out (7 of 276 returns were late).
 
-The runs cost 212 and 406 core-hours, and those of `morning` 68.
+The runs cost 213 and 406 core-hours, and the four of `morning` 67.
 
 ## Pushing further: a mass return
 
@@ -122,6 +122,7 @@ The runs cost 212 and 406 core-hours, and those of `morning` 68.
 
 This is far beyond the capacity: a return needs over 14 s of CPU time, and a site's core has ten of them. It found a wrong answer that no simulation had shown, since
 the simulator charges no CPU time: [starved phones at one site vouched for one another](../bugs/network/site-return-claims-caught-up.md).
+With that fixed, the run with 1,000 devices has no false claim, and is as late as before.
 
 ## What stands in the way
 

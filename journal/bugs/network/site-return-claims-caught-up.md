@@ -38,6 +38,8 @@ with `SCHED_BATCH`, and a busy loop at nice 0 joins them from 3.5 s after their 
 With the *continued entry*, a member whose links were all on its LAN kept one dial of a distant contact open, and its joins carried offers. The difference is within the
 spread of the runs, so it was dropped. The islands remain a known issue.
 
+On 100 other one-core machines, the same `morning` file with rule 3 (bd7c0bcc, one run) had **no false and no premature claim**, against 48 and 52 without a rule. Its 34 isolations remain.
+
 **A wrong first version.** A contact on loopback must not count as distant, or local deployments would wait too. But a fleet on one machine has all its contacts there, so the rule was
 off, and that run had 18 false claims. `Transport.isDistant` now tells the two apart.
 
