@@ -6,9 +6,9 @@ so it is not in the product. One `morning` with 600 devices takes ten CPU minute
 
 ## Next steps, by size
 
-1. **Symmetric phones and those without UDP** have all violations of `morning` that I traced after the change of order, now in the large channel. Their sources are saturated
-   while their downlinks idle for 17 and 50 to 90 s. A source weighs a client by its mean rate so far. It should also favor one that is close to its end, and not one whose downlink is full.
-2. **`mass-return`** (p99 49 s against 35) was not traced again.
+1. **Symmetric phones and those without UDP** have nearly all violations of `morning`. Other weights at their sources [gained nothing](../decisions/slowest-returns.md); they need more direct sources.
+   Two runs of the same code differ by up to 12 s in the p90, so compare ten seeds or more.
+2. **`mass-return`** (p99 50 s against 35) was not traced again.
 3. **Phones below 5 Mbit/s** idle for 12 to 25 s of 250 under the budget, and behind a policer drop two packets in five. Both appear only with returning devices as
    sources, whose ranges have 128 KiB. Starting a long path with three sources in place of 16 changed the goodput by -3 to +3 points with laptops as sources, and was dropped.
 4. **The renewal of evidence** for moved heads still costs the weakest phones of `field` 3 to 8 s.
@@ -22,5 +22,5 @@ so it is not in the product. One `morning` with 600 devices takes ten CPU minute
 
 ## Not run
 
-`burst` and `slow-uplink` at full size on eight cores after the load delay; `morning` on real processes; alternating runs of any comparison; the TCP download beside a catch-up on
-shaped links after the budget's change; `hubs`, `faults`, `churn30` and `fast-downlink`.
+`burst` and `slow-uplink` at full size on eight cores after the load delay; alternating runs of any comparison; the TCP download beside a catch-up on
+shaped links after the budget's change.

@@ -2,7 +2,8 @@
 
 The decisions are [the order of punches](../decisions/punch-order.md), [the NAT budget](../decisions/measured-nat-budget.md),
 [silent contacts and long paths](../decisions/silent-contacts-and-long-paths.md) and [post admission](../decisions/post-admission.md). The full-size figures are in
-docs/performance.md, "Mass returns and scarce relays". `morning` and its variants still have 3 to 7 violations, and miss their targets.
+docs/performance.md, "Mass returns and scarce relays". `morning` and its variants have 4 to 24 violations, and miss their targets.
+[The slowest returns](../decisions/slowest-returns.md) has where their time goes, and six faults that are traced in part and not corrected.
 
 `relays-and-overload.patch` adds programs that use the simulator's API. `Probe` writes each device's links, relays, rates and mapping budget every 2 s, each punch frame,
 and the returns by overhead; `show.py` prints one device and `sum.py` one line for each run. `G` shares one relay between a phone without UDP and symmetric ones.
@@ -10,8 +11,8 @@ and the returns by overhead; `show.py` prints one device and `sum.py` one line f
 
 ## Next steps, by expected gain
 
-1. **Symmetric NATs under 256 mappings** have one punch in 31 s, which succeeds about 3 times in 4, and its laptop may leave. No order of punches removes that, so no violation
-   at all needs the relays as a fallback: a relay should favor the phones that have no direct source, as it now favors those without UDP.
+1. **Symmetric NATs under 256 mappings** have one punch in 31 s, which succeeds about 3 times in 4, and its laptop may leave. No order of punches removes that, and the relays
+   have under half of the uplink that those phones need. The sockets of a failed punch stay mapped for 31 s, so the cone could probe them again at no cost to the small NAT.
 2. **Pool the fast laptops of all channels.** Punch any fast laptop, and tunnel through it to its neighbors in the channel. On seed 112 one channel has five and two have one.
 3. **A relay behind a policer or a queue under 30 ms** sees no delay, keeps no limit and drops 10% to 15%. TCP then gets almost nothing (`G 0,21 6`).
 4. **`morning` seed 102** has a live p99 of 7 s and three `lost`, untraced. Simulated `steady` (900 devices, seed 77031) has a live p99 of 356 ms, which I did not compare with an earlier build.
@@ -28,5 +29,4 @@ and the returns by overhead; `show.py` prints one device and `sum.py` one line f
 
 ## Not run
 
-`morning` on real processes; packed `burst` and `slow-uplink`; three new seeds of each workload; `field`, `hubs`, `faults`, `mass-return` and the full `scarce-relays`
-after the order of punches; each change alone; and most of the 3,000 extended fault seeds. On `0a05764b`, `check_nat.py` and the first 180 seeds from 76000000 pass.
+Packed `burst` and `slow-uplink`, and the full `scarce-relays`. The figures of `field`, `hubs`, `faults` and `mass-return` precede the two fixes of the slowest returns, as does the last run of `check_nat.py` that this plan records (`0a05764b`).
