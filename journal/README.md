@@ -114,6 +114,7 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [A CPU budget in the simulator](decisions/simulated-cpu.md)
 - [The simulator's design](decisions/simulator-design.md)
 - [An author signs only as fast as its tree link drains](decisions/slow-author.md)
+- [The slowest returns of `morning`: two fixes, and no gain beyond the noise](decisions/slowest-returns.md)
 - [Many small channels: more replicas, fewer links, and only shared channels on the wire](decisions/small-channels.md)
 - [Sources and windows](decisions/sources-and-windows.md)
 - [Links that outlived their other end](decisions/stale-packets.md)
