@@ -2047,3 +2047,8 @@ In `HolePunchTest`, a punch starts after four one-way delays instead of three, a
 `FloorTest.leavesOutOneOffsetBeforeFirstMessageAfterGap` required a gap to have its predecessor's hash, which let [a cursor survive behind another log's gap](../bugs/retention/surviving-cursor.md).
 It now requires another hash, and the same one after a rebuild of the index. The expected failure `BudgetHistoryTest.cursorBehindEarlierGapIsToldOfPrunedFeed` required `PRUNED`.
 As `cursorBehindGapOfLostStoreIsRejected` it requires exactly `OFFSET_MISMATCH`, after the same steps. Neither change has had a second reading.
+
+## The gap for a retry at a cache
+
+`CacheHistoryTest.cacheReportsGapForRetryThatItsAuthorCannotCheck` saw the required `PRUNED` error as the model's violation `false_pruned`. The model now accepts that error for a pruned repeat,
+so the test requires no violation at all, and that the cache's own device stream gets `PRUNED` after the retry. With the earlier model, the earlier test still passes.

@@ -80,15 +80,18 @@ class CacheHistoryTest {
     world.runFor(TimeUnit.DAYS.toMillis(2));
     checkPromises();
     recoverAuthor();
+    StreamReader stream = reader.application.deviceReader;
+    stream.readToEnd();
+    long previousErrorCount = stream.prunedErrorCount;
 
     submitPosts(List.of(first));
-    reader.application.deviceReader.readToEnd();
+    stream.readToEnd();
     ModelPost next = postMessages(1, 10).get(0);
 
-    new QuietPeriod(world, world.devices).runChecks();
-    // The model knows that the withheld post is a repeat, which the cache cannot know.
-    assertThat(world.violations).containsOnlyKeys("false_pruned");
-    assertThat(reader.application.deviceReader.deliveredPosts.get(next.index)).isTrue();
+    checkPromises();
+    // The cache cannot know that the withheld post is a repeat.
+    assertThat(stream.prunedErrorCount).isGreaterThan(previousErrorCount);
+    assertThat(stream.deliveredPosts.get(next.index)).isTrue();
   }
 
   @Test
