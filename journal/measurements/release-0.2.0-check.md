@@ -151,3 +151,13 @@ These come from reading, except where a seed is named. The later rows are change
 | `SocketTransportTest`, `post_ends_grant_delay` | As strict: the same assertions and timeouts. |
 | `SiteReturnTest` | Stricter than promise 2. Its two expected failures are known issues. |
 | The fleet drops packets to a killed contact | As hard for the dialers, and easier for the other devices on that machine than in earlier runs. The fleet no longer tests a refused dial. |
+
+## Doubts of a second reader
+
+A model read four of the checker's corrections, and accepted 2d46bfc4. The other three are wider than their reasons, and are **not narrowed yet**. The three closing loads do not depend on them.
+
+| Commit | Too wide because |
+| --- | --- |
+| 4d3d081c | It does not require the read error to last 10 s. |
+| bd7c0bcc | It requires no fork, and leaves the stream's other readers unchecked for that predecessor. |
+| 7b34e648 | It also excuses resumes by cursor, and expired repeats skip `history_causality`. |

@@ -2051,4 +2051,4 @@ As `cursorBehindGapOfLostStoreIsRejected` it requires exactly `OFFSET_MISMATCH`,
 ## The gap for a retry at a cache
 
 `CacheHistoryTest.cacheReportsGapForRetryThatItsAuthorCannotCheck` saw the required `PRUNED` error as the model's violation `false_pruned`. The model now accepts that error for a pruned repeat,
-so the test requires no violation at all, and that the cache's own device stream gets `PRUNED` after the retry. With the earlier model, the earlier test still passes.
+so the test requires no violation at all, and that the cache's own device stream gets `PRUNED` after the retry. With the earlier model, the earlier test still passes. A second reader found it as strict, except that it no longer proves the repeat to be the only possible cause.
