@@ -164,6 +164,7 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [The reference runs of release 0.1.0](measurements/reference-0.1.0.md)
 - [The recorded check of release 0.2.0](measurements/release-0.2.0-check.md)
 - [The checks of release 0.2.0](measurements/release-0.2.0.md)
+- [The figures of release 0.2.0](measurements/release-figures.md)
 - [Random histories before release 0.2.0](measurements/release-histories.md)
 - [Second reading of the replaced tests](measurements/replaced-tests-verdicts.md)
 - [Replaced tests](measurements/replaced-tests.md)

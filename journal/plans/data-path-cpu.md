@@ -12,7 +12,7 @@ The targets compare with 4dfb187f. "Idle" is f09fb57d on an idle machine, before
 
 | Target | State | Bottleneck, and its measurement |
 | --- | --- | --- |
-| Half a return's CPU time | Idle: 5.4 against 5.9 s | The compiler has 25%, for 6,500 methods, signatures 7% and the collector 4%. No method of the product has 2%. |
+| Half a return's CPU time | Idle: 5.3 against 5.9 s | The compiler has 25%, for 6,500 methods, signatures 7% and the collector 4%. No method of the product has 2%. |
 | Half a live message's | Idle: 1.89 against 2.25 ms on a phone | Packets and wake-ups are 44% and the disk threads 18% (live-message-cost.md). A message takes 10 context switches on a phone, and 19 on a laptop. |
 | A quarter of an idle second's | Idle: 6.5 against 5.2 ms, **more** | The protocol thread alone takes 2.8 to 4.0 ms, in 9 to 10 wake-ups. In single runs the window, 2 to 8 s after the last post, has 1.7 to 2.7 ms of compilation against 1.6, and 0.4 to 0.5 ms on the disk threads against 0.2, presumably for the write-ahead log's last flush. |
 | RSS of 100 MiB | 134 | Heap 46 (18 to 20 live), class archive 43, the JVM's code 13, compiled code 10. 86 MiB are anonymous. An archive of only the loaded classes would save 12. |
