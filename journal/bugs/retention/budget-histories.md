@@ -55,3 +55,20 @@ Seed 933, `duplicate`, is a fault of the product. A cache was restored from a ba
 It signed the draft again and marked it as a possible repeat, so its peers omitted it, but its own stream delivered it twice. If own tombstones may be lost, an own post
 whose timestamp is not above the pruned ones is now backfill behind a gap (`TombstoneTest.withholdsOwnDraftBelowTheFloorIfBackupLacksItsTombstone`).
 A retry by its key has a new timestamp, so that author's own stream would still repeat it. Withholding every marked post was rejected: the mark is permanent.
+
+## 2,000 seeds from 3000043000000, at a59a9495
+1,997 pass. The three others were traced after the code freeze, and none is fixed. `OpenHistoryBugsTest` has the first two.
+
+| Seed, less 3000043000000 | Kind | Cause |
+| --- | --- | --- |
+| 1314, `duplicate` | A fault of the product | d8, which has no limit, pruned ten posts of d2 while they were damaged, so their tombstones have no content hash. d2 was restored, and signed seven drafts again with `may_repeat`. d8 found no tombstone, and delivered them again in both streams. |
+| 792, `unsaved` | A stall of the product | d2 lost its store, and two peers announced the end of its expired feed. d4, which had pruned it, then lost its store, as the other two holders had. d2 stayed `behind` and did not sign its drafts. Its clock was 100,000 hours slow; whether the stall needs that was not tested. |
+| 1872, `unsaved` | An error of the model | The author and all three holders of a saved post lost their stores, and a cache had evicted the last copy. The author waits, as `docs/catch-up.md` says. `listUnreachablePosts` counts the evicted copy, so the model does not run `forget-backlog`. |
+
+With a model that always runs `forget-backlog` for an unsaved post, 792 and 1872 save it within 0.3 s, and pass.
+
+A fix for 1314 was tried on that seed alone: `FeedMatcher.withholdPossibleRepeats` treats `mayRepeat && tombstones.containsPost(author, LOST_CONTENT_HASH)` as a match of the filter.
+d8's reader then got `PRUNED` and no duplicate. The cost is that such a log takes every later marked post of that author as backfill, so the row should also bound the sequence numbers or timestamps.
+
+With that change the history continued, and failed with `page_duplicate`. The cache d7 read its first pages from d1, which had only the repeats, and later pages from d5, which had the originals.
+Each holder omits a repeat only if it has the earlier copy. The change does not touch that path, so the released code very likely has this fault too. Without the change, and with the duplicate ignored, the seed passes.
