@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Runs scripts/bugs/run.py, with the given arguments, on a copy of this checkout's build. It first builds the three
-# earlier releases that some scripts upgrade from. Exit code 77: this machine has no network namespaces.
+# Runs scripts/bugs/run.py, with the given arguments, on a copy of this checkout's build. It first builds the
+# earlier releases that some scripts upgrade from or link with. Exit code 77: this machine has no network namespaces.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
@@ -10,7 +10,7 @@ if ((EUID != 0)) || ! unshare --net true; then
 fi
 
 releases=$PWD/target/releases
-for commit in 1ca26f4 d823aec c5910364; do
+for commit in 1ca26f4 d823aec c5910364 3c98c371; do
   if [ ! -d "$releases/$commit" ]; then
     mkdir -p "$releases/$commit.partial"
     git archive "$commit" | tar -x -C "$releases/$commit.partial"
@@ -19,6 +19,7 @@ for commit in 1ca26f4 d823aec c5910364; do
   "$releases/$commit/baltic" --version
 done
 export BALTIC_OLD=$releases/1ca26f4/baltic BALTIC_PREVIOUS=$releases/d823aec/baltic BALTIC_RELEASED=$releases/c5910364/baltic
+export BALTIC_0_2_0=$releases/3c98c371/baltic
 
 ./baltic --version
 build=$(mktemp -d)
