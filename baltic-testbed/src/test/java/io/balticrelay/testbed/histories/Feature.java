@@ -34,7 +34,31 @@ enum Feature {
   BUDGETS,
 
   /** Puts, gets and deletions of attachments. */
-  ATTACHMENTS;
+  ATTACHMENTS,
+
+  /** A device retires, and its disk is then erased. */
+  RETIREMENTS,
+
+  /** A device that shows no unsaved data is erased without a retirement. */
+  ERASURES,
+
+  /** A phone connects, writes, calls {@code syncChannels} and closes. */
+  SHORT_SYNCS,
+
+  /** The administrator of a private channel is revoked, or restored with a slow clock. */
+  ADMINISTRATOR_FAULTS,
+
+  /** Processes and connections that last a few seconds. */
+  SHORT_PROCESSES,
+
+  /** A device restarts with a full or read-only disk. */
+  UNWRITABLE_DISKS,
+
+  /** Each feed has its own message size. */
+  MESSAGE_SIZES,
+
+  /** Slow links, and readers that start before their channel has messages. */
+  EARLY_READERS;
 
   /** Lower seeds draw no feature from {@link #APPOINTMENTS} on, so they keep their workloads. */
   static final long FIRST_EXTENDED_SEED = 1_000_000_000_000L;
@@ -48,7 +72,13 @@ enum Feature {
   /** Likewise for {@link #ATTACHMENTS}. Only some of these seeds have {@link #BUDGETS}. */
   static final long FIRST_ATTACHMENT_SEED = 4_000_000_000_000L;
 
+  /** Seeds from this one on draw from all features. */
+  static final long FIRST_ALL_FEATURES_SEED = 5_000_000_000_000L;
+
   static Set<Feature> getCandidates(long seed) {
+    if (seed >= FIRST_ALL_FEATURES_SEED) {
+      return EnumSet.allOf(Feature.class);
+    }
     if (seed >= FIRST_ATTACHMENT_SEED) {
       return EnumSet.range(RESTARTS, BUDGETS);
     }

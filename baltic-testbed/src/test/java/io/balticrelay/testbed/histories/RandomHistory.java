@@ -57,7 +57,7 @@ final class RandomHistory {
     SeededEntropy.seedThread(seed);
     try {
       RandomHistory history = new RandomHistory(world);
-      if (seed >= Feature.FIRST_BUDGET_SEED) {
+      if (seed >= Feature.FIRST_BUDGET_SEED && seed < Feature.FIRST_ALL_FEATURES_SEED) {
         world.features.add(
             seed >= Feature.FIRST_ATTACHMENT_SEED ? Feature.ATTACHMENTS : Feature.BUDGETS);
       }
