@@ -53,6 +53,9 @@ final class AttachmentSaver {
   /** The unrevoked holders of each own attachment. */
   private final Map<AttachmentId, List<MemberId>> holdersByOwnId = new LinkedHashMap<>();
 
+  /** The own attachments that have been saved, whatever has become of their holders since. */
+  private final Set<AttachmentId> savedIds = new HashSet<>();
+
   /** The attachments that three members have confirmed since this device began to retire. */
   private final Set<AttachmentId> handedOverIds = new HashSet<>();
 
@@ -86,6 +89,9 @@ final class AttachmentSaver {
       if (!holders.isEmpty() || table.isOwn(id)) {
         holdersByOwnId.put(id, holders);
       }
+      if (!holders.isEmpty()) {
+        savedIds.add(id);
+      }
     }
     checkHolders();
   }
@@ -112,6 +118,7 @@ final class AttachmentSaver {
   void removeAttachment(AttachmentId id) {
     activePlacements.remove(id);
     waitingPlacements.remove(id);
+    savedIds.remove(id);
     if (holdersByOwnId.remove(id) != null) {
       context.tryStoreOperation(() -> context.getStore().getState().removeValue(KEY_PREFIX + id));
     }
@@ -130,7 +137,13 @@ final class AttachmentSaver {
   }
 
   List<AttachmentId> listUnsaved() {
-    return holdersByOwnId.keySet().stream().filter(this::isUnsaved).collect(Collectors.toList());
+    return holdersByOwnId.keySet().stream()
+        .filter(id -> isUnsaved(id) && table.isDurable(id))
+        .collect(Collectors.toList());
+  }
+
+  boolean awaitsFirstSave(AttachmentId id) {
+    return holdersByOwnId.containsKey(id) && !savedIds.contains(id);
   }
 
   boolean isUnsaved(AttachmentId id) {
@@ -159,7 +172,7 @@ final class AttachmentSaver {
             holders.stream()
                 .filter(holder -> !context.getOverlay().isRevoked(holder))
                 .collect(Collectors.toList()));
-    listUnsaved().forEach(this::addPlacement);
+    holdersByOwnId.keySet().stream().filter(this::isUnsaved).forEach(this::addPlacement);
     table.getDurableIds().forEach(this::checkHandover);
   }
 
@@ -255,6 +268,7 @@ final class AttachmentSaver {
   /** The attachment is saved whether or not the record can be written. */
   private void recordHolders(AttachmentId id, List<MemberId> holders) {
     holdersByOwnId.put(id, holders);
+    savedIds.add(id);
     AttachmentSchema.SavedRecord.Builder record = AttachmentSchema.SavedRecord.newBuilder();
     holders.forEach(holder -> record.addHolders(holder.value()));
     context.tryStoreOperation(

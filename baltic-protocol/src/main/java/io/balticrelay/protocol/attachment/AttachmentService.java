@@ -52,16 +52,18 @@ public final class AttachmentService {
     server = new BlockServer(context, services.servingQueues(), store, table, downloads);
     proxies = new ProxyFetches(context, table, routes, downloads, server);
     saver = new AttachmentSaver(context, table, downloads, isLimited, savedListener);
-    // The application can still cancel an unsaved own attachment, so no handover may count on it.
+    HoldingPeriods periods = new HoldingPeriods(context);
     pinJobs =
         new PinJobs(
             context,
             table,
             downloads,
-            id -> !saver.isUnsaved(id) && !isLimited.test(id.channel()),
+            periods,
+            id -> !isLimited.test(id.channel()),
             saver::checkHandover);
     table.trimCache(Set.of());
-    AttachmentPruner pruner = new AttachmentPruner(context, table, saver, this::deleteExpired);
+    AttachmentPruner pruner =
+        new AttachmentPruner(context, periods, this::listExpirableIds, this::deleteExpired);
     context.setPruningListener(pruner::pruneAttachments);
 
     FrameHandlers handlers = services.frameHandlers();
@@ -104,6 +106,14 @@ public final class AttachmentService {
   /** The author is none, so that it uploads once. */
   private boolean isSource(AttachmentId id) {
     return (table.isComplete(id) && table.findRole(id) != AttachmentRole.OWN) || pinJobs.hasJob(id);
+  }
+
+  /** The period of an own attachment starts when it is first saved. */
+  private List<AttachmentId> listExpirableIds() {
+    List<AttachmentId> ids = table.listIds();
+    ids.addAll(saver.getOwnIds());
+    ids.removeIf(saver::awaitsFirstSave);
+    return ids;
   }
 
   private void deleteExpired(AttachmentId id) {
@@ -178,7 +188,7 @@ public final class AttachmentService {
    */
   public void deleteAttachment(
       AttachmentId id, Runnable onDeleted, Consumer<StoreException> onFailure) {
-    if (saver.isUnsaved(id)) {
+    if (saver.awaitsFirstSave(id)) {
       saver.removeAttachment(id);
     }
     table.deleteAttachment(id, onDeleted, onFailure);
@@ -198,13 +208,14 @@ public final class AttachmentService {
   }
 
   /**
-   * Returns the channels with an unsaved own attachment. During a retirement, returns those with an
-   * own or pinned one that three other members have not confirmed.
+   * Returns the channels with an own or pinned attachment that no retirement has handed over. The
+   * other holders are rarely linked, so any such copy may be the last.
    */
   public Set<ChannelId> listUnconfirmedChannels() {
     saver.checkHolders();
-    return (context.isRetiring() ? saver.listUnconfirmed() : saver.listUnsaved())
-        .stream().map(AttachmentId::channel).collect(Collectors.toCollection(TreeSet::new));
+    return saver.listUnconfirmed().stream()
+        .map(AttachmentId::channel)
+        .collect(Collectors.toCollection(TreeSet::new));
   }
 
   public long getPinnedBytes() {

@@ -32,6 +32,7 @@ final class PinJobs {
   private final NodeContext context;
   private final AttachmentTable table;
   private final Downloads downloads;
+  private final HoldingPeriods periods;
   private final Predicate<AttachmentId> isEligible;
   private final Consumer<AttachmentId> pinListener;
   private final List<Job> jobs = new ArrayList<>();
@@ -42,12 +43,14 @@ final class PinJobs {
       NodeContext context,
       AttachmentTable table,
       Downloads downloads,
+      HoldingPeriods periods,
       Predicate<AttachmentId> isEligible,
       Consumer<AttachmentId> pinListener) {
     this.pinListener = pinListener;
     this.context = context;
     this.table = table;
     this.downloads = downloads;
+    this.periods = periods;
     this.isEligible = isEligible;
     timer = context.createTimer(() -> List.copyOf(jobs).forEach(Job::updateState));
   }
@@ -162,8 +165,17 @@ final class PinJobs {
 
     private void onPinned() {
       pinListener.accept(id);
-      receipt = Receipt.signReceipt(id, context.getAuthenticator());
-      updateState();
+      periods.restartPeriod(id, this::onPeriodRestarted);
+    }
+
+    /** A receipt promises a whole retention period, whatever this device has had before. */
+    private void onPeriodRestarted(@Nullable StoreException failure) {
+      if (failure == null) {
+        receipt = Receipt.signReceipt(id, context.getAuthenticator());
+        updateState();
+      } else if (jobs.contains(this)) {
+        refuseJob();
+      }
     }
 
     @Override
@@ -177,8 +189,7 @@ final class PinJobs {
       if (!jobs.contains(this)) {
         return;
       } else if (!mayHold(id)) {
-        endJob();
-        sendRefusal(upstream, id, REFUSAL_RETRY_MILLIS);
+        refuseJob();
         return;
       }
       // Until the scan has found space on the disk, a delegate would only wait for this device.
@@ -213,6 +224,11 @@ final class PinJobs {
                 receipts);
         upstream.sendFrame(lastResponse);
       }
+    }
+
+    private void refuseJob() {
+      endJob();
+      sendRefusal(upstream, id, REFUSAL_RETRY_MILLIS);
     }
 
     private void endJob() {

@@ -14,4 +14,10 @@ public interface PruningRun {
 
   /** Returns a lower bound on the time since {@code earlierTime}, which no clock step can raise. */
   long getMillisSince(ByteString earlierTime);
+
+  /**
+   * Returns {@code earlierTime}, made no later than this run. If this run has a confirmed time, so
+   * has the result, and the downtime after this run counts for it.
+   */
+  ByteString limitTime(ByteString earlierTime);
 }

@@ -1,5 +1,6 @@
 package io.balticrelay.protocol.retention;
 
+import com.google.protobuf.ByteString;
 import io.balticrelay.protocol.channel.Link;
 import io.balticrelay.protocol.channel.NodeContext;
 import io.balticrelay.protocol.context.StoredValue;
@@ -80,6 +81,29 @@ final class HoldingClock {
       return Math.max(
           uptimeMillis - earlier.uptimeMillis,
           isConfirmed ? confirmedMillis - earlier.confirmedMillis - 2 * TOLERANCE_MILLIS : 0);
+    }
+
+    /**
+     * Returns {@code earlier}, made no later than this reading. Without a confirmed time, it gets
+     * the latest that it can have had.
+     */
+    Reading limitReading(Reading earlier) {
+      long earlierUptimeMillis = Math.min(earlier.uptimeMillis, uptimeMillis);
+      long maxMillis = confirmedMillis - (uptimeMillis - earlierUptimeMillis);
+      boolean isLimited =
+          confirmedMillis > 0
+              && (earlier.confirmedMillis == 0 || earlier.confirmedMillis > maxMillis);
+      return new Reading(earlierUptimeMillis, isLimited ? maxMillis : earlier.confirmedMillis);
+    }
+
+    static Reading decodeReading(ByteString bytes) {
+      return WireReader.decodeField(
+          bytes, reader -> new Reading(reader.readVarint(), reader.readVarint()));
+    }
+
+    ByteString encodeReading() {
+      return WireWriter.encodePacked(
+          List.of(uptimeMillis, confirmedMillis), (millis, writer) -> writer.writeVarint(millis));
     }
   }
 

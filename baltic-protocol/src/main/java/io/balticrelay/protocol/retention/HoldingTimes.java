@@ -158,18 +158,11 @@ public final class HoldingTimes {
     wasConfirmed = now.confirmedMillis() > 0;
     checkpoints.removeIf(checkpoint -> checkpoint.position() > position);
     checkpoints.replaceAll(
-        checkpoint -> {
-          long uptimeMillis = Math.min(checkpoint.time().uptimeMillis(), now.uptimeMillis());
-          long confirmedMillis = checkpoint.time().confirmedMillis();
-          long maxMillis = now.confirmedMillis() - (now.uptimeMillis() - uptimeMillis);
-          if (wasConfirmed && (confirmedMillis == 0 || confirmedMillis > maxMillis)) {
-            confirmedMillis = maxMillis;
-          }
-          return new Checkpoint(
-              checkpoint.position(),
-              new HoldingClock.Reading(uptimeMillis, confirmedMillis),
-              checkpoint.messageHash());
-        });
+        checkpoint ->
+            new Checkpoint(
+                checkpoint.position(),
+                now.limitReading(checkpoint.time()),
+                checkpoint.messageHash()));
   }
 
   /**

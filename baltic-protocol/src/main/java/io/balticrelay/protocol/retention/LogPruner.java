@@ -9,8 +9,6 @@ import io.balticrelay.protocol.channel.StatementSet;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.port.ChannelLog;
 import io.balticrelay.protocol.port.MessageStore;
-import io.balticrelay.protocol.wire.WireReader;
-import io.balticrelay.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -192,17 +190,17 @@ public final class LogPruner {
 
     @Override
     public ByteString getTime() {
-      return WireWriter.encodePacked(
-          List.of(reading.uptimeMillis(), reading.confirmedMillis()),
-          (millis, writer) -> writer.writeVarint(millis));
+      return reading.encodeReading();
     }
 
     @Override
     public long getMillisSince(ByteString earlierTime) {
-      return reading.getMillisSince(
-          WireReader.decodeField(
-              earlierTime,
-              reader -> new HoldingClock.Reading(reader.readVarint(), reader.readVarint())));
+      return reading.getMillisSince(HoldingClock.Reading.decodeReading(earlierTime));
+    }
+
+    @Override
+    public ByteString limitTime(ByteString earlierTime) {
+      return reading.limitReading(HoldingClock.Reading.decodeReading(earlierTime)).encodeReading();
     }
   }
 

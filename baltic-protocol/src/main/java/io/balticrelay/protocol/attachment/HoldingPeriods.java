@@ -1,0 +1,184 @@
+package io.balticrelay.protocol.attachment;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.balticrelay.protocol.channel.NodeContext;
+import io.balticrelay.protocol.channel.PruningRun;
+import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.identity.Identifiers;
+import io.balticrelay.protocol.port.Counter;
+import io.balticrelay.protocol.port.MessageStore.SyncCallback;
+import io.balticrelay.protocol.port.StateStore;
+import io.balticrelay.protocol.port.StoreException;
+import io.balticrelay.protocol.wire.schema.AttachmentSchema.HoldingRecord;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+
+/**
+ * Since when a device has held each attachment of a channel with a retention period. Each pruning
+ * run records the attachments that have no record, and each receipt removes its attachment from the
+ * records. A period thus starts no earlier than the policy and the last receipt, and the loss of a
+ * record only starts it again.
+ */
+final class HoldingPeriods {
+  private static final String KEY_PREFIX = "attachment-holding/";
+
+  /** A receipt rewrites one record, and a state value has at most 1 MiB. */
+  private static final int MAX_RECORD_ID_COUNT = 1_024;
+
+  private final NodeContext context;
+
+  /** For the channels with a receipt since their last run: the record key of each hash prefix. */
+  private final Map<ChannelId, Map<Long, String>> recordKeysByChannel = new HashMap<>();
+
+  /** The attachments with a receipt since the start of the last run. */
+  private final Set<AttachmentId> restartedIds = new HashSet<>();
+
+  private long removalCount;
+  private long syncedRemovalCount;
+
+  HoldingPeriods(NodeContext context) {
+    this.context = context;
+  }
+
+  /** Precedes the {@link #expireAttachments} calls of a run, which may follow seconds later. */
+  void startRun() {
+    restartedIds.clear();
+  }
+
+  /** Passes each of {@code ids} that has been held for {@code periodMillis} to {@code deleter}. */
+  void expireAttachments(
+      PruningRun run,
+      ChannelId channel,
+      long periodMillis,
+      Collection<AttachmentId> ids,
+      Consumer<AttachmentId> deleter) {
+    recordKeysByChannel.remove(channel);
+    Map<Long, AttachmentId> unrecordedIds = new LinkedHashMap<>();
+    ids.stream()
+        .filter(id -> !restartedIds.contains(id))
+        .forEach(id -> unrecordedIds.put(id.hash().word0(), id));
+    for (String key : getState().listKeys(getKeyPrefix(channel))) {
+      HoldingRecord record = readRecord(key);
+      List<AttachmentId> heldIds =
+          record.getHashPrefixesList().stream()
+              .map(unrecordedIds::remove)
+              .filter(Objects::nonNull)
+              .collect(Collectors.toList());
+      if (heldIds.isEmpty() || run.getMillisSince(record.getTime()) >= periodMillis) {
+        // First, so that a full disk has space for the removal of the record.
+        heldIds.forEach(deleter);
+        getState().removeValue(key);
+        continue;
+      }
+      ByteString time = run.limitTime(record.getTime());
+      if (!time.equals(record.getTime())) {
+        getState().writeValue(key, record.toBuilder().setTime(time).build().toByteArray());
+      }
+    }
+    List<Long> prefixes = new ArrayList<>(unrecordedIds.keySet());
+    for (int index = 0; index < prefixes.size(); index += MAX_RECORD_ID_COUNT) {
+      int endIndex = Math.min(prefixes.size(), index + MAX_RECORD_ID_COUNT);
+      addRecord(channel, run.getTime(), prefixes.subList(index, endIndex));
+    }
+    context.requestSync();
+  }
+
+  private void addRecord(ChannelId channel, ByteString time, List<Long> prefixes) {
+    long number = prefixes.get(0);
+    while (getState().readValue(getKeyPrefix(channel) + Identifiers.formatHex(number)) != null) {
+      number++;
+    }
+    getState()
+        .writeValue(
+            getKeyPrefix(channel) + Identifiers.formatHex(number),
+            HoldingRecord.newBuilder()
+                .setTime(time)
+                .addAllHashPrefixes(prefixes)
+                .setFollowsReceipts(true)
+                .build()
+                .toByteArray());
+  }
+
+  /** Ends the period of {@code id}. Runs {@code callback}, now or later, once that is durable. */
+  void restartPeriod(AttachmentId id, SyncCallback callback) {
+    restartedIds.add(id);
+    try {
+      removeFromRecord(id);
+    } catch (StoreException e) {
+      context.incrementCounter(Counter.STORE_FAILURES);
+      callback.onResult(e);
+      return;
+    }
+    long requiredCount = removalCount;
+    if (requiredCount == syncedRemovalCount) {
+      callback.onResult(null);
+      return;
+    }
+    context
+        .getStore()
+        .syncDeviceWrites(
+            failure -> {
+              syncedRemovalCount = failure == null ? requiredCount : syncedRemovalCount;
+              callback.onResult(failure);
+            });
+  }
+
+  private void removeFromRecord(AttachmentId id) {
+    Map<Long, String> recordKeys =
+        recordKeysByChannel.computeIfAbsent(id.channel(), this::readRecordKeys);
+    Long prefix = id.hash().word0();
+    String key = recordKeys.get(prefix);
+    if (key != null) {
+      HoldingRecord record = readRecord(key);
+      List<Long> prefixes = new ArrayList<>(record.getHashPrefixesList());
+      prefixes.remove(prefix);
+      removalCount++;
+      getState()
+          .writeValue(
+              key,
+              record.toBuilder()
+                  .clearHashPrefixes()
+                  .addAllHashPrefixes(prefixes)
+                  .build()
+                  .toByteArray());
+      recordKeys.remove(prefix);
+    }
+  }
+
+  private Map<Long, String> readRecordKeys(ChannelId channel) {
+    Map<Long, String> recordKeys = new HashMap<>();
+    for (String key : getState().listKeys(getKeyPrefix(channel))) {
+      readRecord(key).getHashPrefixesList().forEach(prefix -> recordKeys.put(prefix, key));
+    }
+    return recordKeys;
+  }
+
+  /** Returns an empty record for a malformed one, and for one whose time may precede a receipt. */
+  private HoldingRecord readRecord(String key) {
+    byte[] bytes = getState().readValue(key);
+    try {
+      HoldingRecord record = HoldingRecord.parseFrom(bytes == null ? new byte[0] : bytes);
+      return record.getFollowsReceipts() ? record : HoldingRecord.getDefaultInstance();
+    } catch (InvalidProtocolBufferException e) {
+      return HoldingRecord.getDefaultInstance();
+    }
+  }
+
+  private static String getKeyPrefix(ChannelId channel) {
+    return KEY_PREFIX + channel + "/";
+  }
+
+  private StateStore getState() {
+    return context.getStore().getState();
+  }
+}
