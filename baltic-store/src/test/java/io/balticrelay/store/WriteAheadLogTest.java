@@ -10,6 +10,7 @@ import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.port.StateStore;
 import io.balticrelay.protocol.port.StoreException;
 import io.balticrelay.store.context.StoreLimits;
+import io.balticrelay.store.file.FileCache;
 import io.balticrelay.store.file.WriteAheadLog;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -23,6 +24,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Frequent rounds sync one file, and lose no more than rounds that sync each file. */
@@ -300,35 +302,104 @@ class WriteAheadLogTest {
     assertAllRoundsStored();
   }
 
-  @Test
-  void fullDiskKeepsTheEntriesUntilThereIsSpace() throws IOException {
+  private void makeUnwritable(String fault) {
+    store.disk.isReadOnly = fault.equals("read-only");
+    store.disk.freeBytes = fault.equals("read-only") ? Long.MAX_VALUE : 0;
+    store.disk.writeError = fault.equals("full") ? "No space left on device" : "Input/output error";
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "full, false",
+    "full, true",
+    "read-only, false",
+    "read-only, true",
+    "write error, false"
+  })
+  void unwritableFilesAreReadWithTheirEntries(String fault, boolean keepsSizes) throws IOException {
     runRounds(3);
-    store.disk.unwritableSuffix = ".segment";
-    losePower(false);
+    store.close();
+    store.deleteFiles(keepsSizes ? ".*\\.index" : "");
+    makeUnwritable(fault);
 
-    for (int second = 0; second < 30; second++) {
-      assertThatThrownBy(store::getLog).isInstanceOf(StoreException.class);
-      store.advanceTime(1);
+    for (int restartCount = 0; restartCount < 2; restartCount++) {
+      losePower(keepsSizes);
+      assertAllRoundsStored();
+      store.advanceTime(30);
+      assertAllRoundsStored();
+      assertThat(store.readRanges(feed.get(roundCount - 1), 1).ranges()).isNotEmpty();
+      assertThat(wal).exists();
     }
-    store.disk.unwritableSuffix = null;
+  }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 6})
+  void appendsContinueTheEntriesOnceThereIsSpace(int idleSecondCount) throws IOException {
+    runRounds(3);
+    makeUnwritable("full");
+    losePower(false);
+    assertAllRoundsStored();
+    assertThat(store.syncStore()).isNull();
+    assertThatThrownBy(() -> store.store.writeState("key", new byte[1]))
+        .isInstanceOf(StoreException.class);
+
+    store.disk.freeBytes = Long.MAX_VALUE;
+    store.advanceTime(idleSecondCount);
+    runRounds(2);
+
+    assertAllRoundsStored();
+    losePower(false);
+    assertAllRoundsStored();
+    store.advanceTime(10);
+    assertThat(wal).doesNotExist();
+    losePower(false);
     assertAllRoundsStored();
   }
 
   @Test
-  void segmentThatCannotBeRestoredCountsAsDamagedAfterATimeout() throws IOException {
+  void fileThatReplacesAnUnwritableOneIsReadWithoutItsEntries() throws IOException {
     runRounds(3);
-    store.disk.writeError = "Input/output error";
-    store.disk.unwritableSuffix = ".segment";
+    store.disk.unwritableSuffix = "outbox";
     losePower(false);
+    Path outbox = store.directory.resolve("outbox");
+    byte[] replacement = new byte[16];
 
-    for (int second = 0; second < 10; second++) {
-      assertThatThrownBy(store::getLog).isInstanceOf(StoreException.class);
-      store.advanceTime(1);
+    Files.write(outbox, replacement);
+
+    FileCache files = store.store.getContext().files();
+    assertThat(files.readFileBytes(outbox)).isEqualTo(replacement.length);
+    assertThat(files.readBytes(outbox, 0, 4096)).isEqualTo(ByteBuffer.wrap(replacement));
+  }
+
+  /** The first batch has either one page, which then is all that is lost, or several. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3 * 4096})
+  void damagedFirstPageCostsNoLaterPage(int valueBytes) throws IOException {
+    store.advanceTime(5);
+    store.store.writeState("first", new byte[1]);
+    store.syncStore();
+    store.store.writeState("second", new byte[valueBytes]);
+    store.syncStore();
+    for (int index = 0; index < 2; index++) {
+      store.appendSingly(List.of(feed.get(roundCount++)));
+    }
+    store.close();
+    try (RandomAccessFile output = new RandomAccessFile(wal.toFile(), "rw")) {
+      output.write(new byte[4096]);
     }
 
-    assertThat(store.getLog().getMessageCount()).isEqualTo(1);
-    store.advanceTime(5);
-    assertThat(wal).doesNotExist();
+    losePower(false);
+
+    store.assertDelivered(feed.subList(0, roundCount));
+    assertThat(store.store.readState("second") != null).isEqualTo(valueBytes > 1);
+  }
+
+  @Test
+  void newReserveIsSynced() {
+    store.advanceTime(1);
+
+    assertThat(store.disk.syncedSizes)
+        .containsEntry(
+            store.directory.resolve("reserve"), (long) StoreLimits.DEFAULT.getReserveBytes());
   }
 }

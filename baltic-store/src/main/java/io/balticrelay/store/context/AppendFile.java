@@ -93,6 +93,7 @@ public final class AppendFile implements Closeable {
   public void appendBytes(ByteBuffer bytes) throws IOException {
     requireUsableFile();
     if (hasStaleTail && !isDerived) {
+      context.wal().writeOverlay(path);
       discardLaterEntries(bytes);
     }
     if (size == 0 && !Files.exists(path)) {

@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** A store's open files. It closes the least recently used ones beyond a limit. Thread-safe. */
@@ -31,6 +32,7 @@ public final class FileCache implements Closeable {
   // Separate, because an interrupted reader closes a FileChannel for all its users.
   private final Map<Path, OpenFile> readableFiles = new LinkedHashMap<>(16, 0.75f, true);
   private final Map<Path, OpenFile> writableFiles = new LinkedHashMap<>(16, 0.75f, true);
+  private final Map<Path, WalOverlay> overlays = new ConcurrentHashMap<>();
   private boolean isClosed;
 
   public FileCache(Disk disk, StoreLock lock) {
@@ -52,10 +54,16 @@ public final class FileCache implements Closeable {
    * @throws IOException for failures that say nothing about the data, such as a read error
    */
   public void fillBuffer(Path path, long position, ByteBuffer target) throws IOException {
+    // Before the read, because a replay removes the overlay once the file has its bytes.
+    WalOverlay overlay = overlays.get(path);
     while (true) {
       ((Buffer) target).position(0);
       try (OpenFile file = acquireFile(readableFiles, path, StandardOpenOption.READ)) {
-        Disk.readFully(path, file.channel, target, position);
+        if (overlay == null) {
+          Disk.readFully(path, file.channel, target, position);
+        } else {
+          overlay.readFully(path, file.channel, target, position);
+        }
         return;
       } catch (NoSuchFileException e) {
         ((Buffer) target).flip();
@@ -66,6 +74,44 @@ public final class FileCache implements Closeable {
         // Another thread was interrupted. The next iteration opens the file again.
       }
     }
+  }
+
+  /** Like {@link Disk#readFileBytes}, for the content that {@link #fillBuffer} reads. */
+  public long readFileBytes(Path path) throws IOException {
+    return Math.max(readOverlayEnd(path), Disk.readFileBytes(path));
+  }
+
+  /** Returns a scanner of the content that {@link #fillBuffer} reads. */
+  public BlockScanner scanFile(Path path) throws IOException {
+    return overlays.containsKey(path)
+        ? new BlockScanner(
+            (position, byteCount) -> readBytes(path, position, byteCount), readFileBytes(path))
+        : new BlockScanner(disk, path);
+  }
+
+  /**
+   * Returns the end of the bytes that the write-ahead log supplies for an unwritable file, or 0.
+   * All bytes before that position are durable.
+   */
+  public long readOverlayEnd(Path path) throws IOException {
+    WalOverlay overlay = overlays.get(path);
+    return overlay != null
+            && readBytes(path, 0, Long.BYTES)
+                .equals(ByteBuffer.allocate(Long.BYTES).putLong(0, overlay.fileId()))
+        ? overlay.getEndPosition()
+        : 0;
+  }
+
+  boolean hasOverlay(Path path) {
+    return overlays.containsKey(path);
+  }
+
+  void putOverlay(Path path, WalOverlay overlay) {
+    overlays.put(path, overlay);
+  }
+
+  void removeOverlay(Path path) {
+    overlays.remove(path);
   }
 
   /** Returns an existing file, which stays open until the caller closes the result. */
@@ -87,7 +133,9 @@ public final class FileCache implements Closeable {
     if (lock.isReadOnly()) {
       return; // No sync follows.
     }
-    for (long position = startPosition; position < endPosition; position += REWRITE_CHUNK_BYTES) {
+    for (long position = Math.max(startPosition, readOverlayEnd(path));
+        position < endPosition;
+        position += REWRITE_CHUNK_BYTES) {
       ByteBuffer bytes =
           readBytes(path, position, (int) Math.min(REWRITE_CHUNK_BYTES, endPosition - position));
       try (OpenFile file = openForWriting(path)) {

@@ -4,8 +4,11 @@ import io.balticrelay.protocol.identity.Identifiers;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -23,6 +26,9 @@ public final class SpaceReserve {
   private final Path path;
   private final int reserveBytes;
   private volatile boolean isMissing;
+
+  /** Whether a power loss could leave the file empty. */
+  private final AtomicBoolean isUnsynced = new AtomicBoolean();
 
   /** What {@link #requireHeadroom} grants before it measures the disk again. */
   private final AtomicLong grantedBytes = new AtomicLong();
@@ -108,6 +114,22 @@ public final class SpaceReserve {
       }
     }
     isMissing = false;
+    isUnsynced.set(true);
+  }
+
+  /** Called once a second. Syncs a new file in the background. */
+  public void runMaintenance(GroupCommitter committer) {
+    if (isUnsynced.getAndSet(false)) {
+      committer.runInBackground(
+          () -> {
+            try (FileChannel file = disk.openFile(path, StandardOpenOption.WRITE)) {
+              file.force(false);
+            } catch (IOException expected) {
+              // The file has been released, or a start that finds it short creates it again.
+            }
+            return () -> {};
+          });
+    }
   }
 
   /** A write that changes nothing if it fails. */

@@ -15,10 +15,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * The file of a {@link WriteAheadLog}. Each <i>generation</i> overwrites it from its start, so that
  * a sync changes no metadata. Each batch starts a page, so that it rewrites no durable entry, and
- * each entry is a block with the generation's random id. One thread uses it at a time.
+ * each entry is a block with the generation's random id. The first two pages each start with a
+ * block, so that no payload can imitate the id, and one damaged page does not hide it. One thread
+ * uses it at a time.
  */
 final class WalFile {
   static final int PAGE_BYTES = 4096;
+
+  /** Fills the first page if the first batch does not fit there. It names no file. */
+  private static final WalEntry PADDING = new WalEntry("padding", 0, Long.BYTES, new byte[0]);
 
   private final Disk disk;
   private final StoreLock lock;
@@ -42,10 +47,13 @@ final class WalFile {
     this.path = path;
   }
 
-  /** Returns the intact entries of the generation that the first block names, in their order. */
+  /**
+   * Returns the intact entries of the generation that the first intact page names, in their order.
+   */
   List<WalEntry> readEntries() throws IOException {
     List<WalEntry> entries = new ArrayList<>();
     try (BlockScanner scanner = new BlockScanner(disk, path)) {
+      boolean isGenerationKnown = false;
       for (long start = 0; start < scanner.getFileBytes(); ) {
         int blockBytes = scanner.readBlockBytes(start);
         Block block =
@@ -53,17 +61,19 @@ final class WalFile {
                 start,
                 blockBytes,
                 reader -> new Block(reader.readLong(), WalEntry.readFrom(reader)));
-        if (block != null && (start == 0 || block.generation == generation)) {
+        if (block != null && (!isGenerationKnown || block.generation == generation)) {
           generation = block.generation;
+          isGenerationKnown = true;
           entries.add(block.entry);
           start += blockBytes;
-        } else if (start == 0) {
+        } else if (!isGenerationKnown && start > 0) {
           break;
         } else {
           start = roundUpToPage(start + 1);
         }
       }
     }
+    entries.removeIf(entry -> entry.bytes().length == 0);
     return entries;
   }
 
@@ -117,10 +127,21 @@ final class WalFile {
     for (WalEntry entry : entries) {
       maxBytes += Blocks.FRAME_BYTES + Long.BYTES + entry.getMaxEncodedBytes();
     }
-    if (buffer.capacity() < maxBytes) {
-      buffer = ByteBuffer.allocate((int) roundUpToPage(maxBytes));
+    boolean isPadded = position == 0 && maxBytes > PAGE_BYTES;
+    int capacity = (int) roundUpToPage(maxBytes) + (isPadded ? PAGE_BYTES : 0);
+    if (buffer.capacity() < capacity) {
+      buffer = ByteBuffer.allocate(capacity);
     }
     ((Buffer) buffer).clear();
+    if (isPadded) {
+      writePages(List.of(PADDING));
+    }
+    writePages(entries);
+    ((Buffer) buffer).flip();
+    return buffer;
+  }
+
+  private void writePages(List<WalEntry> entries) {
     for (WalEntry entry : entries) {
       Blocks.writeBlock(
           buffer,
@@ -131,8 +152,7 @@ final class WalFile {
     }
     int end = (int) roundUpToPage(buffer.position());
     Arrays.fill(buffer.array(), buffer.position(), end, (byte) 0);
-    ((Buffer) buffer).limit(end).position(0);
-    return buffer;
+    ((Buffer) buffer).position(end);
   }
 
   private static long roundUpToPage(long byteCount) {

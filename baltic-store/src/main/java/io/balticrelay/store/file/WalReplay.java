@@ -23,7 +23,7 @@ import java.util.function.Predicate;
 final class WalReplay {
   private final Disk disk;
   private final StoreLock lock;
-  private final SpaceReserve reserve;
+  private final FileCache files;
 
   /** Guarded by this. */
   private final Map<String, List<WalEntry>> entriesByName = new TreeMap<>();
@@ -31,10 +31,10 @@ final class WalReplay {
   /** By name and file id, the end of all entries that the log's file may have. Guarded by this. */
   private final Map<String, Map<Long, Long>> endPositions = new HashMap<>();
 
-  WalReplay(Disk disk, StoreLock lock, SpaceReserve reserve) {
+  WalReplay(Disk disk, StoreLock lock, FileCache files) {
     this.disk = disk;
     this.lock = lock;
-    this.reserve = reserve;
+    this.files = files;
   }
 
   synchronized void addEntries(List<WalEntry> entries) {
@@ -72,6 +72,7 @@ final class WalReplay {
 
   synchronized void removeFile(String name) {
     entriesByName.remove(name);
+    files.removeOverlay(lock.getDirectory().resolve(name));
   }
 
   private synchronized List<WalEntry> listEntries(String name) {
@@ -99,12 +100,38 @@ final class WalReplay {
       for (WalEntry run : mergeAdjacentEntries(entries)) {
         // A file that ends earlier is an older copy, which the entry does not continue.
         if (run.position() <= file.size() && (isSyncRequired || !hasBytes(path, file, run))) {
-          reserve.writeWithReserve(
-              () -> Disk.writeFully(file, ByteBuffer.wrap(run.bytes()), run.position()));
+          Disk.writeFully(file, ByteBuffer.wrap(run.bytes()), run.position());
         }
       }
       if (isSyncRequired) {
         file.force(false);
+      }
+    } catch (NoSuchFileException expected) {
+      // The file has been pruned, renamed or deleted.
+    }
+    files.removeOverlay(path);
+  }
+
+  /** Makes reads of one file return what {@link #replayFile} would write, and writes nothing. */
+  void overlayFile(String name) throws IOException {
+    Path path = lock.getDirectory().resolve(name);
+    try (FileChannel file = disk.openFile(path, StandardOpenOption.READ)) {
+      long fileId = WalEntry.readFileId(path, file);
+      List<WalEntry> entries = listEntries(name);
+      entries.removeIf(entry -> entry.fileId() != fileId);
+      List<WalEntry> runs = new ArrayList<>();
+      long size = file.size();
+      for (WalEntry run : mergeAdjacentEntries(entries)) {
+        if (run.position() <= size) {
+          runs.add(run);
+          size = Math.max(size, run.getEndPosition());
+        }
+      }
+      synchronized (this) {
+        // A concurrent flush may have written the file.
+        if (entriesByName.containsKey(name)) {
+          files.putOverlay(path, new WalOverlay(fileId, runs));
+        }
       }
     } catch (NoSuchFileException expected) {
       // The file has been pruned, renamed or deleted.

@@ -60,6 +60,7 @@ public final class WriteAheadLog {
 
   private final StoreLock lock;
   private final Limits limits;
+  private final FileCache files;
   private final WalFile file;
   private final WalReplay replay;
   private final Consumer<StoreException> failureListener;
@@ -90,15 +91,15 @@ public final class WriteAheadLog {
       Disk disk,
       StoreLock lock,
       FileCache files,
-      SpaceReserve reserve,
       Limits limits,
       Consumer<StoreException> failureListener) {
     this.lock = lock;
+    this.files = files;
     this.limits = limits;
     this.failureListener = failureListener;
     Path path = lock.getDirectory().resolve(FILE_NAME);
     file = new WalFile(disk, lock, files, path);
-    replay = new WalReplay(disk, lock, reserve);
+    replay = new WalReplay(disk, lock, files);
     if (!Files.notExists(path)) {
       state = State.ENDING;
       isInherited = true;
@@ -117,11 +118,27 @@ public final class WriteAheadLog {
 
   /**
    * Gives the files whose path is or begins with {@code prefix} their durable bytes. It must
-   * precede their recovery. Thread-safe.
+   * precede their recovery. If a file cannot be written, {@link FileCache} reads those bytes from
+   * memory until a flush or {@link #writeOverlay} succeeds. Thread-safe.
    */
   public void restoreFiles(Path prefix) throws IOException {
-    for (String name : lock.isReadOnly() ? List.<String>of() : listFiles(prefix)) {
-      replay.replayFile(name, false);
+    for (String name : listFiles(prefix)) {
+      try {
+        replay.replayFile(name, false);
+      } catch (IOException e) {
+        // The entries of this process include those of failed batches, which are not durable.
+        if (!isInherited || e instanceof UnreadableFileException) {
+          throw e;
+        }
+        replay.overlayFile(name);
+      }
+    }
+  }
+
+  /** Writes the bytes that the file at {@code path} lacks, before an append. Thread-safe. */
+  public void writeOverlay(Path path) throws IOException {
+    if (files.hasOverlay(path)) {
+      replay.replayFile(getName(path), false);
     }
   }
 

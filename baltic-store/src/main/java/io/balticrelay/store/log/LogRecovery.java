@@ -77,7 +77,9 @@ final class LogRecovery {
     try {
       context.wal().restoreFiles(prefix);
     } catch (IOException e) {
-      if (Disk.isDiskFull(logDirectory, e) || !timeout.recordFailure(prefix)) {
+      // A read-only store keeps the entries in its file, and serves what is readable.
+      if (!context.lock().isReadOnly()
+          && (Disk.isDiskFull(logDirectory, e) || !timeout.recordFailure(prefix))) {
         throw e;
       }
       context.wal().abandonFiles(prefix);
@@ -226,14 +228,20 @@ final class LogRecovery {
       context.clock().recordSuccess(directory.getSegmentPath(startPosition));
       return new ActiveSegment(context, directory, startPosition, 0, 0, List.of());
     }
-    if (segmentFileBytes < recordBytes || formFailure != null || tailFailure != null) {
-      if (tailFailure != null && !context.lock().isReadOnly()) {
+    long overlayEnd = context.files().readOverlayEnd(directory.getSegmentPath(startPosition));
+    boolean isUnwritable = overlayEnd > 0 && recordBytes > 0;
+    if (segmentFileBytes < recordBytes
+        || formFailure != null
+        || tailFailure != null
+        || isUnwritable) {
+      if ((tailFailure != null || (isUnwritable && recordBytes > overlayEnd))
+          && !context.lock().isReadOnly()) {
         context.files().syncFile(directory.getSegmentPath(startPosition));
       }
       completeIndexFile();
       directory.syncIndexFile(context, startPosition);
-      // An append would share a bad sector, or fill the missing end with zeros and so hide the
-      // loss.
+      // An append would share a bad sector, wait for the replay, or fill the missing end with zeros
+      // and so hide the loss.
       directory.addSegment(startPosition + recordBytes);
       return new ActiveSegment(context, directory, startPosition + recordBytes, 0, 0, List.of());
     }
@@ -260,7 +268,7 @@ final class LogRecovery {
       throw indexFailure;
     }
     Path segmentPath = directory.getSegmentPath(startPosition);
-    long fileBytes = Disk.readFileBytes(segmentPath);
+    long fileBytes = context.files().readFileBytes(segmentPath);
     IOException failure =
         formFailure != null && getRecordBytes() != (isSealed ? maxSegmentBytes : fileBytes)
             ? formFailure

@@ -175,7 +175,7 @@ public final class SegmentDirectory {
         ? new BlockScanner(
             (position, byteCount) -> segment.readBytes(context.files(), position, byteCount),
             segment.readSegmentBytes(context.files()))
-        : new BlockScanner(context.disk(), getSegmentPath(startPosition));
+        : context.files().scanFile(getSegmentPath(startPosition));
   }
 
   /** Returns the start of the {@link #PLAIN_SEGMENT_COUNT} last segments. */

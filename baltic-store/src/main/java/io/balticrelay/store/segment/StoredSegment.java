@@ -1,7 +1,6 @@
 package io.balticrelay.store.segment;
 
 import io.balticrelay.store.context.StoreContext;
-import io.balticrelay.store.file.Disk;
 import io.balticrelay.store.file.FileCache;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -57,7 +56,7 @@ public final class StoredSegment implements SegmentFile {
   public long readSegmentBytes(FileCache files) throws IOException {
     return readForm(files) instanceof DeflatedSegment deflated
         ? deflated.getSegmentBytes()
-        : Disk.readFileBytes(path);
+        : files.readFileBytes(path);
   }
 
   /** Deflates a sealed segment of {@code segmentBytes}, unless that would save little. */

@@ -68,6 +68,9 @@ final class CompactingLog implements Syncable, Closeable {
   /** The synced size in the last sync marker of {@link #file}. */
   private long markedBytes;
 
+  /** The end of the bytes that only the write-ahead log had at the replay, or 0. */
+  private long overlayEnd;
+
   /**
    * Replays the file into {@code state}, without damaged blocks and without a torn tail.
    *
@@ -90,7 +93,7 @@ final class CompactingLog implements Syncable, Closeable {
     this.state = state;
     long size = replayOrSetReadOnly();
     // After a process crash, the updates after the last marker are not durable until the next sync.
-    file = createFile(size, markedBytes);
+    file = createFile(size, Math.max(markedBytes, Math.min(size, overlayEnd)));
     try {
       context.files().rewriteBytes(path, markedBytes, updateEnd);
     } catch (IOException e) {
@@ -199,6 +202,7 @@ final class CompactingLog implements Syncable, Closeable {
   private long replayOrSetReadOnly() throws IOException {
     try {
       context.wal().restoreFiles(path);
+      overlayEnd = context.files().readOverlayEnd(path);
       return replayUpdates();
     } catch (UnreadableFileException | FileSystemException e) {
       if (channel != null || e instanceof AccessDeniedException) {
@@ -216,7 +220,7 @@ final class CompactingLog implements Syncable, Closeable {
    * can keep any subset of the unsynced pages, and an update must not overtake a lost one.
    */
   private long replayUpdates() throws IOException {
-    try (BlockScanner scanner = new BlockScanner(context.disk(), path)) {
+    try (BlockScanner scanner = context.files().scanFile(path)) {
       Queue<ScannedBlock> undecidedBlocks = new ArrayDeque<>();
       long keptEnd = 0;
       long validEnd = 0;
