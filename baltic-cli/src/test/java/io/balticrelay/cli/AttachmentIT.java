@@ -5,9 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.balticrelay.cli.ProcessFleet.Node;
 import io.balticrelay.cli.ProcessFleet.Result;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -41,6 +45,45 @@ class AttachmentIT {
                   .runCommand("attachment", "get", "--data", "reader", reference, "copy")
                   .exitCode())
           .isEqualTo(2);
+    }
+  }
+
+  @Test
+  void interruptedPutPrintsItsReference(@TempDir Path directory) throws Exception {
+    Files.writeString(directory.resolve("note"), "text");
+    Path outputFile = directory.resolve("output");
+    try (ProcessFleet fleet = new ProcessFleet(directory)) {
+      Node phone = fleet.startNode("phone", "--offline", "--follow", CHANNEL);
+      List<String> arguments =
+          List.of(
+              "attachment", "put", "--data", "phone", CHANNEL, "note", "--timeout-ms", "600000");
+      Process put =
+          fleet.startProcess(
+              fleet.createProcessBuilder(List.of(), arguments).redirectOutput(outputFile.toFile()));
+      TestClient.waitUntil(
+          "the put", () -> phone.client().getStatus().at("/attachments/unsavedCount").asInt() == 1);
+      TestClient.waitUntil(
+          "the command waits for holders",
+          () -> dumpThreads(put).contains("AttachmentCommand$Put.awaitSaved"));
+
+      put.destroy();
+
+      put.waitFor();
+      String reference = Files.readString(outputFile).strip();
+      assertThat(fleet.runSuccessfully("attachment", "get", "--data", "phone", reference))
+          .isEqualTo("text");
+    }
+  }
+
+  private static String dumpThreads(Process jvm) {
+    Path jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd");
+    try (InputStream output =
+        new ProcessBuilder(jcmd.toString(), String.valueOf(jvm.pid()), "Thread.print")
+            .start()
+            .getInputStream()) {
+      return new String(output.readAllBytes(), StandardCharsets.UTF_8);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

@@ -115,7 +115,7 @@ final class ProcessFleet implements AutoCloseable {
         name, "--firewall", "cone", "--contact", contact.udpAddress(), "--follow", CHANNEL);
   }
 
-  private ProcessBuilder createProcessBuilder(List<String> wrapper, List<String> arguments) {
+  ProcessBuilder createProcessBuilder(List<String> wrapper, List<String> arguments) {
     List<String> command = new ArrayList<>(wrapper);
     command.add(launcher.toString());
     command.addAll(arguments);

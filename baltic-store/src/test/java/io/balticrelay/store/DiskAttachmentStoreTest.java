@@ -50,6 +50,7 @@ class DiskAttachmentStoreTest {
       writer.appendChunk(createChunk(index));
     }
     id = writer.finishAttachment(TestStore.CHANNEL);
+    writer.installAttachment(id);
     source.readBlocks(id, 0, CHUNK_COUNT, result -> blocks = result);
   }
 

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 
@@ -167,6 +168,22 @@ public final class VirtualNode {
   public CompletableFuture<Void> addWithoutCredential(String channel, MemberId member) {
     return engine.calls.runCall(
         () -> engine.privateChannels.getChannel(channel).signChange(member, true));
+  }
+
+  /** Lets a test run between the tasks that use the application's streams and futures. */
+  public void deferCallbacks() {
+    threads.defersCallbacks = true;
+  }
+
+  /** Runs {@code task} after the next {@code taskCount} deferred callback tasks. */
+  public void runAfterCallbacks(int taskCount, Runnable task) {
+    AtomicInteger remainingCount = new AtomicInteger(taskCount);
+    threads.callbackListener =
+        () -> {
+          if (remainingCount.decrementAndGet() == 0) {
+            task.run();
+          }
+        };
   }
 
   public void closeNode() {

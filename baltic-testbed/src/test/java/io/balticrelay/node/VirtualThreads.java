@@ -36,6 +36,12 @@ final class VirtualThreads {
   private boolean isRunningWorkerTasks;
   private boolean isClosing;
 
+  /** Whether each callback task takes a microsecond, instead of running inside its submitter. */
+  boolean defersCallbacks;
+
+  /** Runs after each deferred callback task. */
+  Runnable callbackListener = () -> {};
+
   VirtualThreads(VirtualProcess process, LongSupplier workerDelayMicros) {
     this.process = process;
     this.workerDelayMicros = workerDelayMicros;
@@ -47,7 +53,7 @@ final class VirtualThreads {
         new VirtualExecutor(this::addProtocolTask),
         workers,
         workers,
-        new VirtualExecutor(Runnable::run));
+        new VirtualExecutor(this::addCallbackTask));
   }
 
   /** Runs {@code call}, which may wait for the protocol thread. */
@@ -65,6 +71,19 @@ final class VirtualThreads {
   void runClosingCall(Runnable call) {
     isClosing = true;
     runBlockingCall(call);
+  }
+
+  private void addCallbackTask(Runnable task) {
+    if (defersCallbacks && !isClosing) {
+      process.scheduleMicros(
+          1,
+          () -> {
+            task.run();
+            callbackListener.run();
+          });
+    } else {
+      task.run();
+    }
   }
 
   private void addProtocolTask(Runnable task) {

@@ -161,11 +161,10 @@ final class ApiClient {
     void writeBody(OutputStream output) throws IOException;
   }
 
-  /** Returns a response in which the node may stay silent for {@code waitMillis}. */
-  InputStream openContent(String target, int waitMillis) throws IOException {
+  /** Returns a response without a read timeout: only the node knows whether it makes progress. */
+  InputStream openContent(String target) throws IOException {
     HttpURLConnection request = createRequest("GET", target);
-    request.setReadTimeout(
-        (int) Math.min(Integer.MAX_VALUE, (long) RESPONSE_TIMEOUT_MILLIS + waitMillis));
+    request.setReadTimeout(0);
     return openResponse(request);
   }
 

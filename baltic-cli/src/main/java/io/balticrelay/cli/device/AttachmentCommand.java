@@ -11,11 +11,15 @@ import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Locale;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
 import picocli.CommandLine.Command;
@@ -104,19 +108,23 @@ public final class AttachmentCommand {
             "How long to wait while no part of an attachment is uploaded. Default: ${DEFAULT-VALUE}.")
     int timeoutMillis = 10_000;
 
+    private boolean hasPrintedResult;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
       checkTimeout(timeoutMillis);
       ApiClient client = ApiClient.forDataDirectory(data.directory);
       ObjectNode result = (ObjectNode) storeContent(client);
       String reference = result.path("reference").asText();
+      // The reference has the only copy of the key, so an interrupted command prints it too.
+      String storedLine = json.isEnabled ? result.toString() : reference;
+      Runtime.getRuntime().addShutdownHook(new Thread(() -> printResultOnce(storedLine)));
       try {
         if (awaitedState == PostCommand.State.SAVED) {
           awaitSaved(client, reference, result);
         }
       } finally {
-        // The reference has the only copy of the key.
-        JsonOption.printLine(json.isEnabled ? result.toString() : reference);
+        printResultOnce(json.isEnabled ? result.toString() : reference);
       }
       if (awaitedState == PostCommand.State.SAVED && !isSaved(result)) {
         System.err.println(
@@ -124,6 +132,14 @@ public final class AttachmentCommand {
         return ExitCodes.FAILURE;
       }
       return ExitCodes.SUCCESS;
+    }
+
+    private synchronized void printResultOnce(String line) {
+      if (!hasPrintedResult) {
+        hasPrintedResult = true;
+        JsonOption.printLine(line);
+        System.out.flush();
+      }
     }
 
     private JsonNode storeContent(ApiClient client) throws IOException {
@@ -203,15 +219,16 @@ public final class AttachmentCommand {
     @Override
     public Integer call() throws IOException {
       checkTimeout(timeoutMillis);
+      ApiClient client = ApiClient.forDataDirectory(data.directory);
       if (file.toString().equals(STANDARD_STREAM)) {
         if (json.isEnabled) {
           throw new IllegalArgumentException(
               "--json needs FILE, since the content takes standard output");
         }
         // Unlike System.out, this stream reports a closed pipe.
-        fetchContent(new FileOutputStream(FileDescriptor.out));
+        fetchContent(client, new FileOutputStream(FileDescriptor.out));
       } else {
-        long size = writeFile();
+        long size = writeFile(client);
         json.printResult(
             String.format(Locale.ROOT, "wrote %,d bytes to %s", size, file),
             Json.createObject("file", file.toString(), "size", size));
@@ -219,27 +236,32 @@ public final class AttachmentCommand {
       return ExitCodes.SUCCESS;
     }
 
-    private long writeFile() throws IOException {
-      if (Files.exists(file, LinkOption.NOFOLLOW_LINKS)) {
-        throw new FileAlreadyExistsException(file.toString());
-      }
-      Path temporaryFile = file.resolveSibling(".baltic-" + ProcessHandle.current().pid() + ".tmp");
-      temporaryFile.toFile().deleteOnExit();
+    long writeFile(ApiClient client) throws IOException {
+      checkFileAbsent();
+      Path temporaryFile = file.resolveSibling(".baltic-" + UUID.randomUUID() + ".tmp");
       long size;
-      try (OutputStream output = Files.newOutputStream(temporaryFile)) {
-        size = fetchContent(output);
+      try (FileChannel output =
+          FileChannel.open(
+              temporaryFile, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
+        temporaryFile.toFile().deleteOnExit();
+        size = fetchContent(client, Channels.newOutputStream(output));
+        output.force(false);
       }
-      DurableFiles.syncFile(temporaryFile);
+      checkFileAbsent();
       DurableFiles.renameFile(temporaryFile, file);
       return size;
     }
 
-    private long fetchContent(OutputStream output) throws IOException {
-      ApiClient client = ApiClient.forDataDirectory(data.directory);
+    private void checkFileAbsent() throws FileAlreadyExistsException {
+      if (Files.exists(file, LinkOption.NOFOLLOW_LINKS)) {
+        throw new FileAlreadyExistsException(file.toString());
+      }
+    }
+
+    private long fetchContent(ApiClient client, OutputStream output) throws IOException {
       String path = getAttachmentPath(reference);
       long size = client.sendRequest("GET", path + "/status").path("size").asLong();
-      try (InputStream input =
-          client.openContent(path + "?timeout_ms=" + timeoutMillis, timeoutMillis)) {
+      try (InputStream input = client.openContent(path + "?timeout_ms=" + timeoutMillis)) {
         long doneBytes = copyContent(input, output, size);
         if (doneBytes < size) {
           throw new IOException(

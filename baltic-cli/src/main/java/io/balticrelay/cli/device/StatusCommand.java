@@ -109,7 +109,10 @@ public final class StatusCommand implements Callable<Integer> {
         status.path("state").asText());
     System.out.println(StorageChecks.describeUsage(status.path("storage")));
     JsonNode attachments = status.path("attachments");
-    if (attachments.valueStream().anyMatch(field -> field.asLong() > 0)) {
+    if (attachments.isNull()) {
+      System.out.println(
+          "attachments: ? unsaved, because they cannot be listed; run 'baltic doctor'");
+    } else if (attachments.valueStream().anyMatch(field -> field.asLong() > 0)) {
       System.out.printf(
           "attachments: %d unsaved, %d MiB held for others, %d MiB cached%n",
           attachments.path("unsavedCount").asLong(),

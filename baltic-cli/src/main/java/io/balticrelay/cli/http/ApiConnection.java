@@ -116,6 +116,9 @@ final class ApiConnection extends ChannelInboundHandlerAdapter {
         limiter.onInputShutdown(exchange.getConnection());
       }
       router.routeRequest(exchange);
+      if (isInputShutdown) {
+        exchange.onInputShutdown();
+      }
     }
   }
 

@@ -109,6 +109,7 @@ public final class ApiServer implements AutoCloseable {
       connection
           .pipeline()
           .addLast(
+              new ClientProbe(),
               new HttpServerCodec(MAX_REQUEST_LINE_BYTES, MAX_HEADER_BYTES, Post.MAX_PAYLOAD_BYTES),
               new RequestFilter(accessPolicy, router),
               new HttpObjectAggregator(Post.MAX_PAYLOAD_BYTES),

@@ -53,16 +53,31 @@ final class AttachmentRoutes {
   /** The timeout starts when the content is stored. */
   private void putAttachment(Exchange exchange, List<String> parameters) {
     long timeoutMillis = PostRoutes.getSavedTimeoutMillis(exchange);
-    exchange.sendWhenComplete(
-        attachments
-            .putStream(parameters.get(0), exchange.getStreamedBody(), ProgressListener.NONE)
-            .thenCompose(
-                reference ->
-                    PostRoutes.awaitHolders(
-                            exchange,
-                            attachments.awaitSaved(reference),
-                            System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMillis))
-                        .thenApply(holders -> createPutResponse(reference, holders))));
+    exchange.setInputShutdownListener(exchange::probeClient);
+    attachments
+        .putStream(parameters.get(0), exchange.getStreamedBody(), ProgressListener.NONE)
+        .whenComplete(
+            (reference, failure) -> {
+              if (failure == null) {
+                sendReference(exchange, reference, timeoutMillis);
+              } else {
+                exchange.sendLast(ApiException.fromFailure(failure).toResponse());
+              }
+            });
+  }
+
+  /** The reference has the only copy of the key, so an attachment is useless without it. */
+  private void sendReference(Exchange exchange, String reference, long timeoutMillis) {
+    PostRoutes.awaitHolders(
+            exchange,
+            attachments.awaitSaved(reference),
+            System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMillis))
+        .exceptionally(failure -> List.of())
+        .thenAccept(
+            holders ->
+                exchange.sendLast(
+                    createPutResponse(reference, holders),
+                    () -> attachments.deleteAttachment(reference)));
   }
 
   private FullHttpResponse createPutResponse(String reference, List<MemberId> holders) {
@@ -146,6 +161,7 @@ final class AttachmentRoutes {
 
     void startResponse() {
       connection.closeFuture().addListener(closeListener);
+      exchange.setInputShutdownListener(exchange::probeClient);
       readPart();
     }
 
@@ -165,8 +181,7 @@ final class AttachmentRoutes {
       }
       if (!hasSentHead) {
         hasSentHead = true;
-        HttpUtil.setKeepAlive(head, exchange.isKeepAlive());
-        connection.write(head);
+        exchange.sendHead(head);
       }
       remainingBytes -= bytes.length;
       if (remainingBytes == 0) {

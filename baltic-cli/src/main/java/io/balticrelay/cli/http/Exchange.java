@@ -3,6 +3,7 @@ package io.balticrelay.cli.http;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -19,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +36,7 @@ final class Exchange {
   private final boolean isKeepAlive;
   private final Consumer<Exchange> onFinished;
   private Runnable inputShutdownListener = () -> {};
+  private volatile boolean hasStartedResponse;
 
   /** Copies {@code request}. {@code onFinished} runs on the event loop after the response. */
   Exchange(Channel connection, FullHttpRequest request, Consumer<Exchange> onFinished) {
@@ -90,7 +93,28 @@ final class Exchange {
   }
 
   void onInputShutdown() {
-    inputShutdownListener.run();
+    Runnable listener = inputShutdownListener;
+    inputShutdownListener = () -> {};
+    listener.run();
+  }
+
+  /**
+   * Closes the connection if the client, which has closed its sending side, has stopped reading
+   * too. Runs on the event loop.
+   */
+  @SuppressWarnings("FutureReturnValueIgnored") // The task does nothing after the response.
+  void probeClient() {
+    sendProbeByte();
+    connection
+        .eventLoop()
+        .schedule(this::sendProbeByte, ClientProbe.DELAY_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  private void sendProbeByte() {
+    ChannelHandlerContext context = connection.pipeline().context(ClientProbe.class);
+    if (context != null && !hasStartedResponse) {
+      ClientProbe.sendProbeByte(context);
+    }
   }
 
   String getAcceptedTypes() {
@@ -174,33 +198,48 @@ final class Exchange {
   }
 
   /** Sends the head of a 200 response of unknown length. */
-  @SuppressWarnings("FutureReturnValueIgnored") // The write of the body reports a failure.
   void sendStreamHead(String contentType, Map<String, Object> headers) {
     HttpResponse head = Responses.createHead(contentType);
     headers.forEach(head.headers()::set);
     HttpUtil.setTransferEncodingChunked(head, supportsChunks());
-    HttpUtil.setKeepAlive(head, isKeepAlive);
+    sendHead(head);
+  }
+
+  /** Sends the head of a response whose body follows in parts. */
+  @SuppressWarnings("FutureReturnValueIgnored") // The write of the body reports a failure.
+  void sendHead(HttpResponse head) {
+    hasStartedResponse = true;
+    HttpUtil.setKeepAlive(head, isKeepAlive());
     connection.write(head);
   }
 
   /** Sends a whole response, or the last part of a streamed one. */
   void sendLast(Object message) {
+    sendLast(message, () -> {});
+  }
+
+  /** Like {@link #sendLast(Object)}, and runs {@code onFailure} if the write fails. */
+  @SuppressWarnings("FutureReturnValueIgnored") // The listener handles a failure.
+  void sendLast(Object message, Runnable onFailure) {
+    Runnable writer =
+        () ->
+            writeLast(message)
+                .addListener(
+                    written -> {
+                      if (!written.isSuccess()) {
+                        onFailure.run();
+                      }
+                    });
     if (streamedBody == null) {
-      ChannelFuture unused = writeLast(message);
+      writer.run();
     } else {
-      CompletableFuture<?> unused =
-          streamedBody
-              .discardBody()
-              .thenRunAsync(
-                  () -> {
-                    ChannelFuture unusedWrite = writeLast(message);
-                  },
-                  connection.eventLoop());
+      streamedBody.discardBody().thenRunAsync(writer, connection.eventLoop());
     }
   }
 
-  /** Like {@link #sendLast}, and returns the write. */
+  /** Like {@link #sendLast(Object)}, and returns the write. */
   ChannelFuture writeLast(Object message) {
+    hasStartedResponse = true;
     if (message instanceof HttpResponse response) {
       HttpUtil.setKeepAlive(response, isKeepAlive());
     }

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The HTTP side of attachments, on one offline node. */
 class AttachmentRoutesTest {
@@ -213,6 +214,50 @@ class AttachmentRoutesTest {
       assertThat(readText(socket)).startsWith("HTTP/1.1 413").contains("payload_too_large");
     }
     assertNoFile();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deletesAPutWhoseClientLeavesWithoutTheReference(boolean isReset) throws IOException {
+    try (Socket socket =
+        sendText("POST " + PATH + "?timeout_ms=600000" + HEAD + "Content-Length: 2\r\n\r\nab")) {
+      socket.setSoLinger(isReset, 0);
+      TestClient.waitUntil(
+          "the put", () -> client.getStatus().at("/attachments/unsavedCount").asInt() == 1);
+    }
+
+    TestClient.waitUntil("the deletion", () -> attachmentDirectory.toFile().list().length == 0);
+  }
+
+  @Test
+  void answersAPutWhoseClientClosesOnlyItsSendingSide() throws IOException {
+    try (Socket socket =
+        sendText("POST " + PATH + "?timeout_ms=500" + HEAD + "Content-Length: 2\r\n\r\nab")) {
+      socket.shutdownOutput();
+
+      assertThat(readText(socket)).startsWith("HTTP/1.1 202 Accepted\r\n").contains("reference");
+    }
+    assertThat(Disk.listFileNames(attachmentDirectory)).hasSize(1);
+  }
+
+  @Test
+  void probesTheClientOfAWaitingGet() throws IOException {
+    String path = putContent();
+    client.sendRequest("DELETE", path);
+    try (Socket socket = sendText("GET " + path + "?timeout_ms=600000" + HEAD + "\r\n")) {
+      socket.shutdownOutput();
+
+      assertThat(socket.getInputStream().readNBytes(2)).asString().isEqualTo("HT");
+    }
+  }
+
+  @Test
+  void servesAGetWhoseClientClosesOnlyItsSendingSide() throws IOException {
+    try (Socket socket = sendText("GET " + putContent() + HEAD + "\r\n")) {
+      socket.shutdownOutput();
+
+      assertThat(readText(socket)).startsWith("HTTP/1.1 200 OK\r\n").endsWith("\r\n\r\n" + CONTENT);
+    }
   }
 
   @Test

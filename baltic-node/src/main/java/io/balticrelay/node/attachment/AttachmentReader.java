@@ -6,7 +6,8 @@ import java.util.concurrent.CompletableFuture;
 public interface AttachmentReader extends AutoCloseable {
   /**
    * Returns the next verified bytes, at most 256 KiB, or none at the end. Call it again only when
-   * the future is complete. After a failure with {@code UNAVAILABLE}, the read may be repeated.
+   * the future is complete. After a failure with {@code UNAVAILABLE}, a cancellation or a timeout,
+   * the next read returns the same bytes.
    */
   CompletableFuture<byte[]> readNext();
 

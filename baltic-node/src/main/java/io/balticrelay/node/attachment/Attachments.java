@@ -63,7 +63,7 @@ public interface Attachments {
 
   /**
    * Like {@link #getFile}. Writes verified bytes to {@code target} on another thread, and leaves it
-   * open.
+   * open. A cancellation does not interrupt a write that has begun.
    */
   CompletableFuture<Void> getStream(
       String reference, OutputStream target, Duration timeout, ProgressListener listener);

@@ -13,8 +13,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 
 /**
- * Writes a new own attachment. Unless {@link #finishAttachment} has succeeded, closing it leaves no
- * file. Its methods block, and throw {@link StoreException}. Not thread-safe.
+ * Writes a new own attachment. Unless {@link #installAttachment} has succeeded, closing it leaves
+ * no file. Its methods block, and throw {@link StoreException}. Not thread-safe.
  */
 public final class AttachmentWriter implements AutoCloseable {
   private static final int PATHS_PER_WRITE = 128;
@@ -45,7 +45,7 @@ public final class AttachmentWriter implements AutoCloseable {
     size += ciphertext.remaining() - AttachmentId.TAG_BYTES;
   }
 
-  /** Writes the paths, and makes the attachment durable as {@link AttachmentRole#OWN}. */
+  /** Writes the paths, and syncs the temporary file. */
   public AttachmentId finishAttachment(ChannelId channel) {
     AttachmentId id = tree.finishTree(channel, size);
     for (int firstIndex = 0; firstIndex < chunkCount; firstIndex += PATHS_PER_WRITE) {
@@ -63,6 +63,15 @@ public final class AttachmentWriter implements AutoCloseable {
         () -> {
           file.force(false);
           file.close();
+          return id;
+        });
+  }
+
+  /** Makes the result of {@link #finishAttachment} durable as {@link AttachmentRole#OWN}. */
+  public void installAttachment(AttachmentId id) {
+    directory.runOperation(
+        OPERATION,
+        () -> {
           try {
             directory.installFile(path, id, AttachmentRole.OWN);
           } catch (IOException e) {

@@ -85,9 +85,14 @@ public final class AttachmentHost {
     return service;
   }
 
-  /** Runs on the protocol thread. No retirement starts while the attachments cannot be listed. */
+  /** Runs on the protocol thread. Attachments that cannot be listed may be in any channel. */
   public Set<ChannelId> listUnconfirmedChannels() {
-    return service == null ? Set.of() : service.listUnconfirmedChannels();
+    if (service != null) {
+      return service.listUnconfirmedChannels();
+    }
+    Set<ChannelId> channels = new LinkedHashSet<>(services.followedChannels().getAll().values());
+    channels.addAll(services.store().listLogs());
+    return channels;
   }
 
   /** Runs on the protocol thread, possibly before this member's descriptor has the revocation. */

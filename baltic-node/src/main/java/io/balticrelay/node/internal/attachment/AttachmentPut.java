@@ -2,6 +2,7 @@ package io.balticrelay.node.internal.attachment;
 
 import io.balticrelay.node.BalticException;
 import io.balticrelay.node.attachment.ProgressListener;
+import io.balticrelay.node.internal.execution.ApplicationFuture;
 import io.balticrelay.protocol.attachment.AttachmentId;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.port.StoreException;
@@ -11,7 +12,6 @@ import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.Objects;
 import java.util.concurrent.CancellationException;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Encrypts one content into the store, a chunk at a time. Its steps run one after another. */
@@ -27,7 +27,7 @@ final class AttachmentPut {
   private final ProgressListener listener;
   private final byte[] key;
   private final byte[] plaintext = new byte[AttachmentId.CHUNK_BYTES];
-  private final CompletableFuture<String> result = new CompletableFuture<>();
+  private final ApplicationFuture<String> result;
   private @Nullable AttachmentWriter writer;
 
   /** The chunk that has been read and is not written yet. */
@@ -43,21 +43,22 @@ final class AttachmentPut {
       ChannelId channel,
       InputStream content,
       long totalBytes,
-      ProgressListener listener) {
+      ProgressListener listener,
+      ApplicationFuture<String> result) {
     this.host = host;
     this.channel = channel;
     this.content = content;
     this.totalBytes = totalBytes;
     this.listener = listener;
+    this.result = result;
     key = AttachmentReference.generateKey(host.services.random());
   }
 
-  /** Returns the reference. Cancelling the future ends the put at its next chunk. */
-  CompletableFuture<String> startPut() {
+  /** The result is the reference. If the application ends it, the put ends at its next chunk. */
+  void startPut() {
     // A start of the service deletes temporary files, so it must precede the first write.
     host.<Void>submitCall((service, promise) -> promise.setResult(null))
         .whenComplete((unused, failure) -> continueUnlessFailed(failure));
-    return result;
   }
 
   private void continueUnlessFailed(@Nullable Throwable failure) {
@@ -75,7 +76,12 @@ final class AttachmentPut {
         pendingChunk = null;
         listener.onProgress(readBytes, totalBytes);
       }
-      registerAttachment(writer.finishAttachment(channel));
+      AttachmentId id = writer.finishAttachment(channel);
+      if (!result.claimOutcome()) {
+        throw new CancellationException();
+      }
+      writer.installAttachment(id);
+      registerAttachment(id);
     } catch (StoreException e) {
       if (e.isDiskFull() && pendingChunk != null) {
         host.<Boolean>submitCall(
@@ -86,7 +92,7 @@ final class AttachmentPut {
       } else {
         failPut(e);
       }
-    } catch (IOException | RuntimeException e) {
+    } catch (IOException | RuntimeException | Error e) {
       failPut(e);
     }
   }
@@ -122,26 +128,22 @@ final class AttachmentPut {
     }
   }
 
+  /** The attachment is durable even if the node has closed: its next start lists the file. */
   private void registerAttachment(AttachmentId id) {
     host.<Void>submitCall(
             (service, promise) -> {
               service.addOwnAttachment(id);
-              if (!result.complete(new AttachmentReference(id, key).formatReference())) {
-                service.deleteAttachment(id, () -> {}, failure -> {});
-              }
               promise.setResult(null);
             })
-        .exceptionally(
-            failure -> {
-              result.completeExceptionally(failure);
-              return null;
-            });
+        .whenComplete(
+            (unused, failure) ->
+                result.publishOutcome(new AttachmentReference(id, key).formatReference(), null));
   }
 
   private void failPut(Throwable failure) {
     if (writer != null) {
       writer.close();
     }
-    result.completeExceptionally(failure);
+    result.publishOutcome(null, failure);
   }
 }

@@ -2,6 +2,7 @@ package io.balticrelay.node.internal.attachment;
 
 import io.balticrelay.node.BalticException;
 import io.balticrelay.node.attachment.AttachmentReader;
+import io.balticrelay.node.internal.execution.ApplicationFuture;
 import io.balticrelay.node.internal.execution.ProtocolCalls;
 import io.balticrelay.protocol.attachment.AttachmentId;
 import io.balticrelay.protocol.attachment.BlockReader;
@@ -29,6 +30,12 @@ final class DefaultAttachmentReader implements AttachmentReader {
   private ProtocolCalls.@Nullable Promise<Blocks> openRead;
   private boolean isAtEnd;
   private boolean isClosed;
+
+  /** Guarded by this. */
+  private @Nullable Read lastRead;
+
+  /** A call of {@link #readNext}, and the bytes that it waits for. */
+  private record Read(ApplicationFuture<byte[]> result, CompletableFuture<byte[]> bytes) {}
 
   private record Blocks(int firstIndex, List<ByteBuffer> buffers) {}
 
@@ -74,9 +81,21 @@ final class DefaultAttachmentReader implements AttachmentReader {
     return blockReader;
   }
 
+  /** Takes over the bytes of a read that the application has cancelled or timed out. */
   @Override
-  public CompletableFuture<byte[]> readNext() {
-    return host.services.futures().publishResult(readBytes());
+  public synchronized CompletableFuture<byte[]> readNext() {
+    if (lastRead != null && !lastRead.result().isDone()) {
+      return ProtocolCalls.createFailedFuture(
+          new IllegalStateException("the previous read of the attachment is not complete"));
+    }
+    CompletableFuture<byte[]> bytes =
+        lastRead != null
+                && lastRead.result().isAbandoned()
+                && !lastRead.bytes().isCompletedExceptionally()
+            ? lastRead.bytes()
+            : readBytes();
+    lastRead = new Read(host.services.futures().publishResult(bytes), bytes);
+    return lastRead.result();
   }
 
   /** Like {@link #readNext}. The future's callbacks may block, unless it fails. */
@@ -90,8 +109,6 @@ final class DefaultAttachmentReader implements AttachmentReader {
   private void readBlocks(ProtocolCalls.Promise<Blocks> promise) {
     if (isClosed) {
       throw createClosedException();
-    } else if (openRead != null) {
-      throw new IllegalStateException("the previous read of the attachment is not complete");
     } else if (isAtEnd) {
       promise.setResult(new Blocks(endIndex, List.of()));
       return;
@@ -149,7 +166,8 @@ final class DefaultAttachmentReader implements AttachmentReader {
   }
 
   @Override
-  public void close() {
+  public synchronized void close() {
+    lastRead = null;
     host.services
         .calls()
         .runCall(

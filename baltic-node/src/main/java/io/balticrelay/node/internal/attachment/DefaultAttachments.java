@@ -4,8 +4,8 @@ import io.balticrelay.node.attachment.AttachmentStatus;
 import io.balticrelay.node.attachment.AttachmentSummary;
 import io.balticrelay.node.attachment.Attachments;
 import io.balticrelay.node.attachment.ProgressListener;
+import io.balticrelay.node.internal.execution.ApplicationFuture;
 import io.balticrelay.node.internal.execution.ApplicationFutures;
-import io.balticrelay.node.internal.execution.ProtocolCalls;
 import io.balticrelay.node.internal.state.FollowedChannels;
 import io.balticrelay.protocol.attachment.AttachmentId;
 import io.balticrelay.protocol.identity.ChannelId;
@@ -25,6 +25,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Implements {@link Attachments}. */
@@ -48,27 +49,18 @@ public final class DefaultAttachments implements Attachments {
     Objects.requireNonNull(file, "file");
     Objects.requireNonNull(listener, "listener");
     String name = host.services.followedChannels().resolveName(channel);
-    CompletableFuture<String> result = new CompletableFuture<>();
+    ApplicationFuture<String> result = futures.createFuture();
     runStep(
-        result,
+        failure -> result.publishOutcome(null, failure),
         () -> {
           host.services.followedChannels().checkFollowed(name);
           long size = Files.isRegularFile(file) ? Files.size(file) : -1;
           InputStream content = Files.newInputStream(file);
-          CompletableFuture<String> put =
-              new AttachmentPut(host, ChannelId.fromName(name), content, size, listener).startPut();
-          result.whenComplete((reference, failure) -> put.cancel(false));
-          put.whenComplete(
-              (reference, failure) -> {
-                if (failure != null) {
-                  result.completeExceptionally(failure);
-                } else if (!result.complete(reference)) {
-                  deleteAttachment(reference);
-                }
-                runStep(result, content::close);
-              });
+          result.whenComplete((reference, failure) -> runStep(unused -> {}, content::close));
+          new AttachmentPut(host, ChannelId.fromName(name), content, size, listener, result)
+              .startPut();
         });
-    return futures.publishWait(result, /* wrapsFailure= */ true);
+    return result;
   }
 
   @Override
@@ -78,11 +70,13 @@ public final class DefaultAttachments implements Attachments {
     Objects.requireNonNull(listener, "listener");
     String name = host.services.followedChannels().resolveName(channel);
     ChannelId id = host.services.followedChannels().findId(name);
-    return futures.publishWait(
-        id == null
-            ? ProtocolCalls.createFailedFuture(FollowedChannels.createNotFollowedException(name))
-            : new AttachmentPut(host, id, content, -1, listener).startPut(),
-        /* wrapsFailure= */ true);
+    ApplicationFuture<String> result = futures.createFuture();
+    if (id == null) {
+      result.publishOutcome(null, FollowedChannels.createNotFollowedException(name));
+    } else {
+      new AttachmentPut(host, id, content, -1, listener, result).startPut();
+    }
+    return result;
   }
 
   @Override
@@ -99,27 +93,24 @@ public final class DefaultAttachments implements Attachments {
             "." + Identifiers.formatHex(host.services.random().nextLong()) + Disk.TEMPORARY_SUFFIX);
     long size = getSize(reference);
     DefaultAttachmentReader reader = openReader(reference, 0, size, timeout);
-    CompletableFuture<Void> result = new CompletableFuture<>();
+    ApplicationFuture<Void> result = futures.createFuture();
+    CompletableFuture<Void> copy = new CompletableFuture<>();
     result.whenComplete((unused, failure) -> reader.close());
+    Consumer<Throwable> onFailure = failure -> result.publishOutcome(null, failure);
     runStep(
-        result,
+        onFailure,
         () -> {
           FileChannel output =
               FileChannel.open(
                   temporaryFile, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
-          copyContent(
-                  reader,
-                  Channels.newOutputStream(output),
-                  0,
-                  size,
-                  listener,
-                  new CompletableFuture<>())
+          copyContent(reader, Channels.newOutputStream(output), 0, size, listener, copy)
               .whenComplete(
                   (unused, failure) ->
                       runStep(
-                          result, () -> finishFile(output, temporaryFile, file, failure, result)));
+                          onFailure,
+                          () -> finishFile(output, temporaryFile, file, failure, result)));
         });
-    return futures.publishWait(result, /* wrapsFailure= */ true);
+    return result;
   }
 
   /** Deletes {@code temporaryFile} before it completes {@code result}. */
@@ -128,22 +119,20 @@ public final class DefaultAttachments implements Attachments {
       Path temporaryFile,
       Path file,
       @Nullable Throwable failure,
-      CompletableFuture<Void> result)
+      ApplicationFuture<Void> result)
       throws IOException {
     try (output) {
-      if (failure == null && !result.isDone()) {
+      if (failure == null) {
         output.force(false);
         output.close();
-        DurableFiles.renameFile(temporaryFile, file);
+        if (result.claimOutcome()) {
+          DurableFiles.renameFile(temporaryFile, file);
+        }
       }
     } finally {
       Files.deleteIfExists(temporaryFile);
     }
-    if (failure == null) {
-      result.complete(null);
-    } else {
-      result.completeExceptionally(failure);
-    }
+    result.publishOutcome(null, failure);
   }
 
   @Override
@@ -176,8 +165,11 @@ public final class DefaultAttachments implements Attachments {
                 return;
               }
               runStep(
-                  result,
+                  result::completeExceptionally,
                   () -> {
+                    if (result.isDone()) {
+                      return;
+                    }
                     target.write(bytes);
                     listener.onProgress(doneBytes + bytes.length, size);
                     if (doneBytes + bytes.length == size) {
@@ -191,13 +183,13 @@ public final class DefaultAttachments implements Attachments {
     return result;
   }
 
-  private void runStep(CompletableFuture<?> result, BlockingStep step) {
+  private void runStep(Consumer<Throwable> onFailure, BlockingStep step) {
     host.applicationExecutor.execute(
         () -> {
           try {
             step.run();
-          } catch (IOException | RuntimeException e) {
-            result.completeExceptionally(e);
+          } catch (IOException | RuntimeException | Error e) {
+            onFailure.accept(e);
           }
         });
   }

@@ -36,6 +36,13 @@ final class ApplicationFutures {
     return publishFuture(source, /* wrapsFailure= */ true);
   }
 
+  /** Returns a future that the caller ends with {@link ApplicationFuture#publishOutcome}. */
+  public <T> ApplicationFuture<T> createFuture() {
+    ApplicationFuture<T> future = new ApplicationFuture<>(this, null, /* wrapsFailure= */ true);
+    addFuture(future);
+    return future;
+  }
+
   /** Like {@link #publishResult}, but its callbacks get the failure without a wrapper. */
   public <T> ApplicationFuture<T> publishCall(CompletableFuture<T> source) {
     return publishFuture(source, /* wrapsFailure= */ false);
