@@ -106,7 +106,7 @@
       <dependency>
         <groupId>com.github.luben</groupId>
         <artifactId>zstd-jni</artifactId>
-        <version>1.5.7-9</version>
+        <version>1.5.7-14</version>
       </dependency>
       <dependency>
         <groupId>org.conscrypt</groupId>
