@@ -42,6 +42,7 @@ import io.balticrelay.protocol.replication.ReplicateRequest;
 import io.balticrelay.protocol.retention.ClockFrame;
 import io.balticrelay.protocol.retention.FloorRequest;
 import io.balticrelay.protocol.retention.FloorResponse;
+import io.balticrelay.protocol.retention.PolicyFrame;
 import io.balticrelay.protocol.signaling.AddressReport;
 import io.balticrelay.protocol.signaling.Answer;
 import io.balticrelay.protocol.signaling.LinkOpen;
@@ -139,6 +140,7 @@ public final class FrameCodec {
       case FrameTypes.NAME_REQUEST -> NameRequest.readFrom(reader);
       case FrameTypes.NAME_RESPONSE -> NameResponse.readFrom(reader);
       case FrameTypes.CLOCK -> ClockFrame.readFrom(reader);
+      case FrameTypes.RETENTION_POLICY -> PolicyFrame.readFrom(reader);
       default -> AttachmentFrame.readFrom(type, reader);
     };
   }

@@ -25,8 +25,6 @@ public interface AttachmentFrame extends Frame {
       case FrameTypes.PIN_REQUEST -> PinRequest.readFrom(AttachmentId.readFrom(reader), reader);
       case FrameTypes.PIN_RESPONSE -> PinResponse.readFrom(AttachmentId.readFrom(reader), reader);
       case FrameTypes.HOLDER_ROUTE -> HolderRoute.readFrom(AttachmentId.readFrom(reader), reader);
-      case FrameTypes.ATTACHMENT_POLICY ->
-          PolicyFrame.readFrom(AttachmentId.readFrom(reader), reader);
       default -> UnknownFrame.readFrom(type, reader);
     };
   }

@@ -75,7 +75,6 @@ public final class AttachmentService {
         });
     handlers.register(BlockRequest.class, server::onRequest);
     handlers.register(HolderRoute.class, this::onRoute);
-    handlers.register(PolicyFrame.class, pruner.policies::onFrame);
     handlers.register(PinRequest.class, pinJobs::onRequest);
     handlers.register(
         Availability.class,

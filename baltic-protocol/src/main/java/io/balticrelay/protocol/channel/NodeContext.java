@@ -12,7 +12,6 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +30,6 @@ public final class NodeContext extends PortContext {
   private final PushBatcher pushBatcher;
   private PrivacyPolicy privacyPolicy = PrivacyPolicy.NONE;
   private Consumer<PruningRun> pruningListener = run -> {};
-  private Function<ChannelId, @Nullable Statement> policySource = channel -> null;
   private Predicate<ChannelId> readChannelTest = channel -> false;
   private long lastSyncMillis;
   private boolean isMetered;
@@ -107,17 +105,6 @@ public final class NodeContext extends PortContext {
 
   public Consumer<PruningRun> getPruningListener() {
     return pruningListener;
-  }
-
-  /**
-   * Returns the source of a log's retention policy. It has none while a peer may have a newer one.
-   */
-  public Function<ChannelId, @Nullable Statement> getPolicySource() {
-    return policySource;
-  }
-
-  public void setPolicySource(Function<ChannelId, @Nullable Statement> policySource) {
-    this.policySource = policySource;
   }
 
   public void setPruningListener(Consumer<PruningRun> pruningListener) {

@@ -5,16 +5,20 @@ import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.signaling.Route;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The searches for the holders of attachments. A reader visits the archives of a scope without
- * carrying it, a few for each search, and starts again when the directory names no further one.
+ * The searches for the holders of attachments or of a retention policy. A reader visits the
+ * archives of a scope without carrying it, a few for each search, and starts again when the
+ * directory names no further one.
  */
 final class HolderVisits {
   private static final int MAX_SCOPE_COUNT = 256;
@@ -24,7 +28,17 @@ final class HolderVisits {
 
   private static final class Visits {
     final Set<Long> archiveIds = new LinkedHashSet<>();
+    final Set<MemberId> namedMembers = new HashSet<>();
+    @Nullable Consumer<Set<MemberId>> listener;
     int unansweredCount;
+  }
+
+  /** Implements {@code Overlay.restartHolderVisits}. */
+  void restartVisits(ChannelId scope, Consumer<Set<MemberId>> listener) {
+    Visits visits = new Visits();
+    visits.listener = listener;
+    visitsByScope.put(scope, visits);
+    BoundedCollections.evictEldest(visitsByScope, MAX_SCOPE_COUNT);
   }
 
   /** Precedes each search of {@code scope}. Returns the number of unanswered ones before it. */
@@ -52,11 +66,19 @@ final class HolderVisits {
       for (SearchReply.Entry entry : reply.entries()) {
         if (entry.isArchive()) {
           visits.archiveIds.add(entry.archiveId());
+          if (visits.listener != null) {
+            visits.namedMembers.add(entry.route().member().id());
+          }
           routes.add(Paths.joinRoute(reply.path(), entry.route()));
         }
       }
       if (routes.isEmpty()) {
         visits.archiveIds.clear();
+        Consumer<Set<MemberId>> listener = visits.listener;
+        if (listener != null && reply.isConclusive()) {
+          visits.listener = null;
+          listener.accept(visits.namedMembers);
+        }
       }
     }
     return routes;

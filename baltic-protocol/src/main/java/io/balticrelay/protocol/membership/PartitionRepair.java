@@ -209,6 +209,10 @@ final class PartitionRepair {
     setArchivedChannels(archivedLogs);
   }
 
+  void restartHolderVisits(ChannelId scope, Consumer<Set<MemberId>> listener) {
+    holderVisits.restartVisits(scope, listener);
+  }
+
   void visitHolders(ChannelId scope) {
     if (activeView.hasAliveLink(Scopes.MEMBERSHIP)) {
       int attemptCount = holderVisits.countAttempt(scope);

@@ -11,8 +11,12 @@ import io.balticrelay.protocol.port.ChannelLog;
 import io.balticrelay.protocol.port.MessageStore;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.List;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
 
 /**
  * Deletes the messages that a device has held for their channel's retention period, from carried
@@ -24,9 +28,6 @@ public final class LogPruner {
 
   /** Leaves the first seconds online to catch-up, which also brings any newer policy. */
   private static final int START_DELAY_TICK_COUNT = 15;
-
-  /** The time in which the carriers find a member that has returned, and compare its policy. */
-  private static final int MIN_ONLINE_MILLIS = 10_000;
 
   /** The wait for the neighbors' clocks. */
   private static final int ANSWER_TICK_COUNT = 2;
@@ -47,13 +48,14 @@ public final class LogPruner {
   private final MessageStore store;
   private final Host host;
   private final HoldingClock clock;
+  private final PolicyLookup policies;
   private final Map<ChannelId, HoldingTimes> timesByChannel = new HashMap<>();
   private final Map<ChannelId, Integer> deferralCounts = new HashMap<>();
   private int remainingTickCount = START_DELAY_TICK_COUNT;
   private long lastRunMillis;
 
   /** The archives that the last run has opened. Closing one would cancel its pruning. */
-  private final List<ChannelId> openArchives = new ArrayList<>();
+  private final Set<ChannelId> openArchives = new LinkedHashSet<>();
 
   private long lastRunWallTimeMillis;
 
@@ -64,6 +66,14 @@ public final class LogPruner {
   public interface Host {
     /** Returns whether the protocol has the log of {@code channel} open. */
     boolean isOpen(ChannelId channel);
+
+    /** Returns whether the device carries {@code channel}, or has an archive of it. */
+    boolean hasLog(ChannelId channel);
+
+    StatementSet getStatements(ChannelId channel);
+
+    /** Returns whether a linked archive of the carried {@code channel} is not compared yet. */
+    boolean hasUncomparedArchive(ChannelId channel);
 
     /** Returns whether the device keeps links in {@code channel}. */
     boolean isCarried(ChannelId channel);
@@ -80,24 +90,8 @@ public final class LogPruner {
     this.store = context.getStore();
     this.host = host;
     this.clock = new HoldingClock(context);
-    context.setPolicySource(
-        channel ->
-            hasLog(channel) && !mayLackPolicy(channel)
-                ? RetentionPolicy.findStatement(new StatementSet(channel, context))
-                : null);
+    this.policies = new PolicyLookup(context, host);
     scheduleChecks();
-  }
-
-  private boolean hasLog(ChannelId channel) {
-    return host.isOpen(channel) || store.listLogs().contains(channel);
-  }
-
-  /** Returns whether a reachable member may have a newer policy than the log of {@code channel}. */
-  private boolean mayLackPolicy(ChannelId channel) {
-    context.getOnlinePeriod().updateState();
-    return context.getOnlinePeriod().getDurationMillis() < MIN_ONLINE_MILLIS
-        || host.hasUncomparedPeer(channel)
-        || (host.isCarried(channel) && !context.getOverlay().isSettled(channel));
   }
 
   private void scheduleChecks() {
@@ -123,6 +117,10 @@ public final class LogPruner {
     clock.onClock(link, frame);
   }
 
+  public void onPolicy(Link link, PolicyFrame frame) {
+    policies.onFrame(link, frame);
+  }
+
   /** Makes a run due if {@code statement} is a new policy. */
   public void onStatement(Statement statement) {
     if (RetentionPolicy.fromStatement(statement) != null) {
@@ -139,6 +137,7 @@ public final class LogPruner {
   /** Called once a second while online. A step of the wall clock makes a run due, to confirm it. */
   public void runMaintenance() {
     clock.detectStep();
+    policies.runMaintenance();
     if (context.getTimeMillis() - lastRunMillis >= CLOSE_DELAY_MILLIS) {
       openArchives.removeIf(host::isOpen);
       for (ChannelId channel : new ArrayList<>(openArchives)) {
@@ -184,8 +183,21 @@ public final class LogPruner {
     private final HoldingClock.Reading reading = clock.getReading();
 
     @Override
-    public boolean hasLog(ChannelId channel) {
-      return LogPruner.this.hasLog(channel);
+    public void findPeriod(
+        ChannelId channel,
+        ChannelId holderScope,
+        LongPredicate isDeletionDue,
+        LongConsumer callback) {
+      policies.findPeriod(
+          channel,
+          PolicyLookup.Subject.ATTACHMENTS,
+          holderScope,
+          isDeletionDue,
+          periodMillis -> {
+            if (!host.hasUncomparedPeer(channel)) {
+              callback.accept(periodMillis);
+            }
+          });
     }
 
     @Override
@@ -228,8 +240,25 @@ public final class LogPruner {
       return;
     }
     if (host.isOpen(channel) || getPeriodMillis(channel) > 0) {
-      store.prepareLog(channel, () -> context.tryStoreOperation(() -> pruneOpenLog(channel)));
+      useLog(channel, times -> checkHoldingTimes(channel, times));
     }
+  }
+
+  /** Opens the log, if it is archived, for as long as {@code action} and its pruning need it. */
+  private void useLog(ChannelId channel, Consumer<HoldingTimes> action) {
+    store.prepareLog(
+        channel,
+        () ->
+            context.tryStoreOperation(
+                () -> {
+                  HoldingTimes times = getHoldingTimes(channel);
+                  if (!host.isOpen(channel)) {
+                    openArchives.add(channel);
+                    timesByChannel.remove(channel);
+                    lastRunMillis = context.getTimeMillis();
+                  }
+                  action.accept(times);
+                }));
   }
 
   /** Leaves the channel to the next run while a peer may have a newer policy. */
@@ -244,26 +273,34 @@ public final class LogPruner {
   }
 
   private long getPeriodMillis(ChannelId channel) {
-    RetentionPolicy policy = RetentionPolicy.findPolicy(new StatementSet(channel, context));
+    RetentionPolicy policy = RetentionPolicy.findPolicy(host.getStatements(channel));
     return policy == null ? 0 : policy.getPeriodMillis();
   }
 
-  private void pruneOpenLog(ChannelId channel) {
-    long periodMillis = getPeriodMillis(channel);
+  private void checkHoldingTimes(ChannelId channel, HoldingTimes times) {
     ChannelLog log = store.openLog(channel);
-    HoldingTimes times = getHoldingTimes(channel);
-    if (!host.isOpen(channel)) {
-      openArchives.add(channel);
-      timesByChannel.remove(channel);
-      lastRunMillis = context.getTimeMillis();
-    }
     times.recordPosition(log.getAppendPosition());
-    long expiredPosition = periodMillis == 0 ? 0 : times.findPositionHeldFor(periodMillis);
-    if (expiredPosition > 0 && !deferPruning(channel)) {
-      RetentionProof.storeCurrentPolicy(log, new StatementSet(channel, context));
-      log.pruneBefore(expiredPosition);
+    long periodMillis = getPeriodMillis(channel);
+    if (periodMillis > 0 && times.findPositionHeldFor(periodMillis) > 0) {
+      boolean hasMessages = log.getMessageCount() > 0 || !log.getDamagedFeedLengths().isEmpty();
+      policies.findPeriod(
+          channel,
+          PolicyLookup.Subject.MESSAGES,
+          null,
+          unused -> hasMessages,
+          unused -> useLog(channel, laterTimes -> pruneOpenLog(channel, laterTimes)));
     }
     writeHoldingTimes(channel, times);
+  }
+
+  private void pruneOpenLog(ChannelId channel, HoldingTimes times) {
+    long periodMillis = getPeriodMillis(channel);
+    long expiredPosition = periodMillis == 0 ? 0 : times.findPositionHeldFor(periodMillis);
+    if (expiredPosition > 0 && !deferPruning(channel)) {
+      ChannelLog log = store.openLog(channel);
+      RetentionProof.storeCurrentPolicy(log, host.getStatements(channel));
+      log.pruneBefore(expiredPosition);
+    }
   }
 
   /** Stores the holding times of a channel that is about to close. Its archive answers by them. */

@@ -67,7 +67,7 @@ public final class FrameTypes {
   public static final int PIN_REQUEST = 124;
   public static final int PIN_RESPONSE = 125;
   public static final int HOLDER_ROUTE = 126;
-  public static final int ATTACHMENT_POLICY = 127;
+  public static final int RETENTION_POLICY = 127;
 
   private FrameTypes() {}
 }
