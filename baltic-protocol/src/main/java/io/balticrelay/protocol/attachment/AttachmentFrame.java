@@ -22,6 +22,8 @@ public interface AttachmentFrame extends Frame {
       case FrameTypes.BLOCK_REQUEST -> BlockRequest.readFrom(AttachmentId.readFrom(reader), reader);
       case FrameTypes.BLOCK_RESPONSE ->
           BlockResponse.readFrom(AttachmentId.readFrom(reader), reader);
+      case FrameTypes.HOLDER_LIST ->
+          HolderListFrame.readFrom(AttachmentId.readFrom(reader), reader);
       case FrameTypes.PIN_REQUEST -> PinRequest.readFrom(AttachmentId.readFrom(reader), reader);
       case FrameTypes.PIN_RESPONSE -> PinResponse.readFrom(AttachmentId.readFrom(reader), reader);
       case FrameTypes.HOLDER_ROUTE -> HolderRoute.readFrom(AttachmentId.readFrom(reader), reader);

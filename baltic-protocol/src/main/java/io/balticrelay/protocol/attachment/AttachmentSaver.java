@@ -1,6 +1,5 @@
 package io.balticrelay.protocol.attachment;
 
-import com.google.protobuf.InvalidProtocolBufferException;
 import io.balticrelay.protocol.channel.Link;
 import io.balticrelay.protocol.channel.NodeContext;
 import io.balticrelay.protocol.context.Timer;
@@ -8,53 +7,49 @@ import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.link.Backoff;
 import io.balticrelay.protocol.message.SetSummary;
-import io.balticrelay.protocol.port.Counter;
-import io.balticrelay.protocol.wire.schema.AttachmentSchema;
 import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
-import java.util.function.BiConsumer;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds three holders for each own attachment, again after a holder's revocation, and for every
- * attachment that this device hands over: the durable ones at a retirement, and the pinned ones of
- * a limited channel. An own attachment without a record of its holders is unsaved, so the loss of
- * that record costs only requests. The record outlasts the copy, which a new holder gets from the
- * others.
+ * Runs the {@link Placement}s that a device owes:
+ *
+ * <ul>
+ *   <li>the <i>first save</i> of each own attachment;
+ *   <li>the <i>replacement</i> of a holder that is revoked or has lost its copy, for own and pinned
+ *       attachments. A holder's absence is no proof of a loss.
+ *   <li>the <i>handover</i> of the durable attachments at a retirement, and of the pinned ones of a
+ *       limited channel.
+ * </ul>
  */
-final class AttachmentSaver {
-  private static final String KEY_PREFIX = "attachment/";
-
+final class AttachmentSaver implements HolderExchange.Host {
   /** More at a time would only share the uplink, and each be saved later. */
   private static final int MAX_ACTIVE_COUNT = 4;
 
-  /** The placements without a delegate that one pass tries, in rotation. */
-  private static final int MAX_ATTEMPT_COUNT = 16;
-
   private static final int POLL_MILLIS = 1_000;
   private static final Backoff LINK_BACKOFF = new Backoff(1_000, 60_000);
+  private static final Backoff SOURCELESS_BACKOFF = new Backoff(1_000, 60_000);
+
+  final HolderExchange exchange;
 
   private final NodeContext context;
   private final AttachmentTable table;
+  private final HolderTable holders;
   private final Downloads downloads;
   private final Predicate<ChannelId> isLimited;
-  private final BiConsumer<AttachmentId, List<MemberId>> savedListener;
-  private final Map<AttachmentId, Placement> activePlacements = new LinkedHashMap<>();
-  private final Map<AttachmentId, Placement> waitingPlacements = new LinkedHashMap<>();
+  private final ReplacementDelays delays;
 
-  /** The unrevoked holders of each own attachment. */
-  private final Map<AttachmentId, List<MemberId>> holdersByOwnId = new LinkedHashMap<>();
+  private final PlacementQueue firstSaves = new PlacementQueue(this::completePlacement);
+  private final PlacementQueue repeatedSaves = new PlacementQueue(this::completePlacement);
 
-  /** The own attachments that have been saved, whatever has become of their holders since. */
-  private final Set<AttachmentId> savedIds = new HashSet<>();
+  /** Without a local copy, the new holder needs one of the others, which may all be offline. */
+  private final PlacementQueue sourcelessSaves = new PlacementQueue(this::completePlacement);
+
+  private final List<PlacementQueue> queues = List.of(firstSaves, repeatedSaves, sourcelessSaves);
 
   /** The attachments that three members have confirmed since this device began to retire. */
   private final Set<AttachmentId> handedOverIds = new HashSet<>();
@@ -64,98 +59,67 @@ final class AttachmentSaver {
   private boolean wasRetiring;
   private long nextLinkRequestMillis;
   private int linkRequestCount;
+  private long nextSourcelessMillis;
+  private int sourcelessTimeoutCount;
 
   AttachmentSaver(
       NodeContext context,
       AttachmentTable table,
+      HolderTable holders,
+      HoldingPeriods periods,
       Downloads downloads,
-      Predicate<ChannelId> isLimited,
-      BiConsumer<AttachmentId, List<MemberId>> savedListener) {
+      Predicate<ChannelId> isLimited) {
     this.context = context;
     this.table = table;
+    this.holders = holders;
     this.downloads = downloads;
     this.isLimited = isLimited;
-    this.savedListener = savedListener;
+    exchange = new HolderExchange(context, table, holders, periods, this);
+    delays = new ReplacementDelays(context, this::addPlacement);
     timer = context.createTimer(this::updatePlacements);
-    Set<AttachmentId> ids = new LinkedHashSet<>(table.getDurableIds());
-    context.tryStoreOperation(
-        () ->
-            context.getStore().getState().listKeys(KEY_PREFIX).stream()
-                .map(key -> AttachmentId.parseId(key.substring(KEY_PREFIX.length())))
-                .filter(Objects::nonNull)
-                .forEach(ids::add));
-    for (AttachmentId id : ids) {
-      List<MemberId> holders = readHolders(id);
-      if (!holders.isEmpty() || table.isOwn(id)) {
-        holdersByOwnId.put(id, holders);
-      }
-      if (!holders.isEmpty()) {
-        savedIds.add(id);
-      }
-    }
     checkHolders();
   }
 
-  private List<MemberId> readHolders(AttachmentId id) {
-    byte[] record = context.getStore().readState(KEY_PREFIX + id);
-    try {
-      return record == null
-          ? List.of()
-          : AttachmentSchema.SavedRecord.parseFrom(record).getHoldersList().stream()
-              .map(MemberId::new)
-              .collect(Collectors.toList());
-    } catch (InvalidProtocolBufferException e) {
-      return List.of();
-    }
-  }
-
   void addOwnAttachment(AttachmentId id) {
-    holdersByOwnId.put(id, List.of());
-    addPlacement(id);
+    checkAttachment(id);
     updatePlacements();
-  }
-
-  void removeAttachment(AttachmentId id) {
-    activePlacements.remove(id);
-    waitingPlacements.remove(id);
-    savedIds.remove(id);
-    if (holdersByOwnId.remove(id) != null) {
-      context.tryStoreOperation(() -> context.getStore().getState().removeValue(KEY_PREFIX + id));
-    }
   }
 
   /** Returns null without an own copy, and an empty list for an unsaved one. */
   @Nullable List<MemberId> findHolders(AttachmentId id) {
-    if (!table.isDurable(id)) {
-      return null;
-    }
-    return isUnsaved(id) ? List.of() : holdersByOwnId.get(id);
+    return table.isDurable(id) && isOwn(id) ? holders.getReportedHolders(id) : null;
   }
 
-  Set<AttachmentId> getOwnIds() {
-    return holdersByOwnId.keySet();
+  /** Counts only those with a local copy, since this device cannot supply the others. */
+  int countUnsaved() {
+    return (int)
+        table.getDurableIds().stream()
+            .filter(id -> isOwn(id) && holders.getReportedHolders(id).isEmpty())
+            .count();
   }
 
-  List<AttachmentId> listUnsaved() {
-    return holdersByOwnId.keySet().stream()
-        .filter(id -> isUnsaved(id) && table.isDurable(id))
-        .collect(Collectors.toList());
+  private boolean isOwn(AttachmentId id) {
+    return table.isOwn(id) || holders.wasSaved(id);
   }
 
   boolean awaitsFirstSave(AttachmentId id) {
-    return holdersByOwnId.containsKey(id) && !savedIds.contains(id);
+    return table.isOwn(id) && !holders.wasSaved(id);
   }
 
-  boolean isUnsaved(AttachmentId id) {
-    List<MemberId> holders = holdersByOwnId.get(id);
-    return holders != null && holders.size() < Placement.HOLDER_COUNT;
+  @Override
+  public boolean isHandedOver(AttachmentId id) {
+    return handedOverIds.contains(id);
   }
 
-  /** Returns the durable attachments that no retirement has handed over. */
-  List<AttachmentId> listUnconfirmed() {
-    return table.getDurableIds().stream()
-        .filter(id -> !handedOverIds.contains(id))
-        .collect(Collectors.toList());
+  @Override
+  public void onListReplaced(AttachmentId id) {
+    checkAttachment(id);
+  }
+
+  @Override
+  public void onMemberLost(AttachmentId id) {
+    handedOverIds.remove(id);
+    checkAttachment(id);
   }
 
   /** Starts what a new revocation or the retirement requires. Cheap if neither has changed. */
@@ -167,66 +131,135 @@ final class AttachmentSaver {
     checkedRevocations = revocations;
     wasRetiring = context.isRetiring();
     handedOverIds.clear();
-    holdersByOwnId.replaceAll(
-        (id, holders) ->
-            holders.stream()
-                .filter(holder -> !context.getOverlay().isRevoked(holder))
-                .collect(Collectors.toList()));
-    holdersByOwnId.keySet().stream().filter(this::isUnsaved).forEach(this::addPlacement);
-    table.getDurableIds().forEach(this::checkHandover);
+    for (MemberId member : holders.listMembers()) {
+      if (context.getOverlay().isRevoked(member)) {
+        holders.listSharedIds(member).forEach(id -> holders.removeMember(id, member));
+      }
+    }
+    Set<AttachmentId> ids = new LinkedHashSet<>(table.getDurableIds());
+    ids.addAll(holders.getIds());
+    ids.forEach(this::checkAttachment);
   }
 
-  /** Call it after a pin, and after a change of the channel's options. */
-  void checkHandover(AttachmentId id) {
-    if (context.isRetiring() || mustUnpin(id)) {
+  /**
+   * Starts, adjusts or ends the placement of {@code id}. Call it after each change of its role, its
+   * holder list or its channel's options.
+   */
+  void checkAttachment(AttachmentId id) {
+    if (!mustHandOver(id) && !needsReplacement(id)) {
+      delays.cancelDelay(id);
+      removePlacement(id);
+    } else if (mustHandOver(id) || isOwn(id) || findPlacement(id) != null) {
+      delays.cancelDelay(id);
       addPlacement(id);
+    } else {
+      long rank =
+          getList(id).holders().stream()
+              .filter(holder -> holder.compareTo(context.getSelf()) < 0)
+              .count();
+      delays.setDelay(id, (int) rank);
     }
   }
 
-  /** Only the application deletes an own copy, so an author remains the holder of that. */
+  private boolean mustHandOver(AttachmentId id) {
+    return mustUnpin(id) || (wasRetiring && table.isDurable(id) && !isHandedOver(id));
+  }
+
   private boolean mustUnpin(AttachmentId id) {
-    return table.findRole(id) == AttachmentRole.PINNED && isLimited.test(id.channel());
+    return table.isPinned(id) && isLimited.test(id.channel());
+  }
+
+  /** A holder that its list omits is a surplus copy, and counts once only one other is left. */
+  private boolean needsReplacement(AttachmentId id) {
+    boolean isResponsible =
+        isOwn(id) || (table.isPinned(id) && !isHandedOver(id) && holders.findList(id) != null);
+    return isResponsible && listKnownHolders(id).size() < Placement.HOLDER_COUNT;
+  }
+
+  /** A handover relies on no earlier receipt, since that holder may have lost its disk. */
+  private List<MemberId> listKnownHolders(AttachmentId id) {
+    if (mustHandOver(id)) {
+      return new ArrayList<>();
+    }
+    List<MemberId> members = new ArrayList<>(getList(id).holders());
+    members.remove(context.getSelf());
+    if (!isOwn(id)) {
+      members.add(context.getSelf());
+    }
+    return members;
+  }
+
+  private HolderList getList(AttachmentId id) {
+    HolderList list = holders.findList(id);
+    return list == null ? HolderList.EMPTY : list;
   }
 
   private void addPlacement(AttachmentId id) {
-    List<MemberId> holders = getKnownHolders(id);
-    int holderCount = Placement.HOLDER_COUNT - holders.size();
-    Placement placement = activePlacements.getOrDefault(id, waitingPlacements.get(id));
+    List<MemberId> excludedMembers = listKnownHolders(id);
+    int holderCount = Placement.HOLDER_COUNT - excludedMembers.size();
+    MemberId author = getList(id).author();
+    if (author != null && !mustHandOver(id) && !excludedMembers.contains(author)) {
+      excludedMembers.add(author); // As a holder, it could not delete its copy.
+    }
+    Placement placement = findPlacement(id);
     if (placement == null) {
-      waitingPlacements.put(id, new Placement(context, id, holderCount, holders));
+      placement = new Placement(context, id, holderCount, excludedMembers);
     } else {
-      placement.setTarget(holderCount, holders);
+      placement.setTarget(holderCount, excludedMembers);
+    }
+    PlacementQueue queue =
+        awaitsFirstSave(id) ? firstSaves : table.isDurable(id) ? repeatedSaves : sourcelessSaves;
+    if (queue.findPlacement(id) == null) {
+      removePlacement(id);
+      queue.addPlacement(id, placement);
     }
     timer.scheduleWithin(0);
   }
 
-  /** A handover relies on no earlier receipt, since that holder may have lost its disk. */
-  private List<MemberId> getKnownHolders(AttachmentId id) {
-    return wasRetiring || mustUnpin(id) ? List.of() : holdersByOwnId.getOrDefault(id, List.of());
+  private @Nullable Placement findPlacement(AttachmentId id) {
+    for (PlacementQueue queue : queues) {
+      Placement placement = queue.findPlacement(id);
+      if (placement != null) {
+        return placement;
+      }
+    }
+    return null;
+  }
+
+  private void removePlacement(AttachmentId id) {
+    queues.forEach(queue -> queue.removePlacement(id));
   }
 
   void onResponse(Link link, PinResponse response) {
-    Placement placement =
-        activePlacements.getOrDefault(response.id(), waitingPlacements.get(response.id()));
+    Placement placement = findPlacement(response.id());
     if (placement != null) {
       placement.onResponse(link, response);
       timer.scheduleWithin(0);
     }
   }
 
+  /** First saves wait for no other placement. */
   private void updatePlacements() {
     checkHolders();
-    List.copyOf(activePlacements.keySet()).forEach(id -> updatePlacement(id, activePlacements));
-    AttachmentId stalledId = null;
-    for (int attemptCount = Math.min(MAX_ATTEMPT_COUNT, waitingPlacements.size());
-        attemptCount > 0
-            && activePlacements.size() < MAX_ACTIVE_COUNT
-            && !context.getLinks().isEmpty();
-        attemptCount--) {
-      AttachmentId id = waitingPlacements.keySet().iterator().next();
-      updatePlacement(id, waitingPlacements);
-      stalledId = waitingPlacements.containsKey(id) ? id : stalledId;
+    firstSaves.updateActivePlacements();
+    repeatedSaves.updateActivePlacements();
+    if (sourcelessSaves.updateActivePlacements()) {
+      nextSourcelessMillis =
+          context.getTimeMillis()
+              + SOURCELESS_BACKOFF.getDelayMillis(++sourcelessTimeoutCount, context.getRandom());
     }
+    if (!context.getLinks().isEmpty()) {
+      startPlacements(firstSaves, MAX_ACTIVE_COUNT);
+      startPlacements(repeatedSaves, MAX_ACTIVE_COUNT - firstSaves.getActiveCount());
+      startPlacements(sourcelessSaves, context.getTimeMillis() < nextSourcelessMillis ? 0 : 1);
+    }
+    if (!queues.stream().allMatch(PlacementQueue::isEmpty)) {
+      timer.scheduleWithin(POLL_MILLIS);
+    }
+  }
+
+  private void startPlacements(PlacementQueue queue, int slotCount) {
+    AttachmentId stalledId = queue.startPlacements(slotCount);
     if (stalledId != null && context.getTimeMillis() >= nextLinkRequestMillis) {
       nextLinkRequestMillis =
           context.getTimeMillis()
@@ -234,49 +267,33 @@ final class AttachmentSaver {
       context.getOverlay().requestLink(stalledId.channel());
       context.getOverlay().requestNonCarrier(stalledId.channel());
     }
-    if (!activePlacements.isEmpty() || !waitingPlacements.isEmpty()) {
-      timer.scheduleWithin(POLL_MILLIS);
-    }
   }
 
-  private void updatePlacement(AttachmentId id, Map<AttachmentId, Placement> placements) {
-    Placement placement = Objects.requireNonNull(placements.remove(id));
-    placement.updateDelegate();
-    if (!placement.isComplete()) {
-      (placement.hasDelegate() ? activePlacements : waitingPlacements).put(id, placement);
-      return;
+  /** Returns false if the result must wait. */
+  private boolean completePlacement(AttachmentId id, Placement placement) {
+    List<MemberId> newHolders = listKnownHolders(id);
+    placement.getReceipts().forEach(receipt -> newHolders.add(receipt.getHolderId()));
+    if (newHolders.size() != Placement.HOLDER_COUNT) {
+      checkAttachment(id); // The channel's options have changed, and their notification is pending.
+      return true;
     }
-    boolean unpins = mustUnpin(id) && placement.getReceipts().size() == Placement.HOLDER_COUNT;
-    if (unpins && downloads.findDownload(id) != null) {
-      waitingPlacements.put(id, placement); // A deletion would fail the readers.
-      return;
+    boolean unpins = mustUnpin(id);
+    if (unpins && !table.isOwn(id) && downloads.findDownload(id) != null) {
+      return false; // A deletion would fail the readers.
     }
     linkRequestCount = 0;
-    if (wasRetiring) {
+    sourcelessTimeoutCount = table.isDurable(id) ? sourcelessTimeoutCount : 0;
+    HolderList list = getList(id).createSuccessor(context.getSelf(), newHolders);
+    exchange.publishList(id, isOwn(id) ? list.withAuthor(context.getSelf()) : list);
+    if (wasRetiring && placement.getReceipts().size() == Placement.HOLDER_COUNT) {
       handedOverIds.add(id);
     }
-    if (holdersByOwnId.containsKey(id)) {
-      List<MemberId> holders = new ArrayList<>(placement.getExcludedMembers());
-      placement.getReceipts().forEach(receipt -> holders.add(receipt.getHolderId()));
-      recordHolders(id, List.copyOf(holders));
-    }
     if (unpins) {
-      table.deleteAttachment(id);
+      table.unpinAttachment(id);
+      if (!isOwn(id)) {
+        holders.removeList(id);
+      }
     }
-  }
-
-  /** The attachment is saved whether or not the record can be written. */
-  private void recordHolders(AttachmentId id, List<MemberId> holders) {
-    holdersByOwnId.put(id, holders);
-    savedIds.add(id);
-    AttachmentSchema.SavedRecord.Builder record = AttachmentSchema.SavedRecord.newBuilder();
-    holders.forEach(holder -> record.addHolders(holder.value()));
-    context.tryStoreOperation(
-        () -> {
-          context.getStore().writeState(KEY_PREFIX + id, record.build().toByteArray());
-          context.getStore().syncDeviceWrites(failure -> {});
-        });
-    context.incrementCounter(Counter.ATTACHMENTS_SAVED);
-    savedListener.accept(id, holders);
+    return true;
   }
 }

@@ -28,6 +28,7 @@ public final class AttachmentService {
   private final ProxyFetches proxies;
   private final BlockServer server;
   private final PinJobs pinJobs;
+  private final HolderTable holders;
   private final AttachmentSaver saver;
 
   /**
@@ -51,8 +52,9 @@ public final class AttachmentService {
         new Downloads(context, services.transfers(), store, table, routes, this::onDownloadChanged);
     server = new BlockServer(context, services.servingQueues(), store, table, downloads);
     proxies = new ProxyFetches(context, table, routes, downloads, server);
-    saver = new AttachmentSaver(context, table, downloads, isLimited, savedListener);
+    holders = new HolderTable(context, savedListener);
     HoldingPeriods periods = new HoldingPeriods(context);
+    saver = new AttachmentSaver(context, table, holders, periods, downloads, isLimited);
     pinJobs =
         new PinJobs(
             context,
@@ -60,7 +62,7 @@ public final class AttachmentService {
             downloads,
             periods,
             id -> !isLimited.test(id.channel()),
-            saver::checkHandover);
+            this::onPinned);
     table.trimCache(Set.of());
     AttachmentPruner pruner =
         new AttachmentPruner(context, periods, this::listExpirableIds, this::deleteExpired);
@@ -88,6 +90,9 @@ public final class AttachmentService {
           pinJobs.onResponse(link, frame);
           saver.onResponse(link, frame);
         });
+    handlers.register(HolderListFrame.class, saver.exchange::onFrame);
+    context.setLinkListener(saver.exchange::onLinkAdded);
+    context.getLinks().forEach(saver.exchange::onLinkAdded);
   }
 
   private void useDownload(AttachmentFrame frame, Consumer<AttachmentDownload> action) {
@@ -95,6 +100,11 @@ public final class AttachmentService {
     if (download != null) {
       action.accept(download);
     }
+  }
+
+  private void onPinned(AttachmentId id, Link upstream) {
+    saver.exchange.addUpstream(id, upstream.getId());
+    saver.checkAttachment(id);
   }
 
   private void onDownloadChanged(AttachmentId id) {
@@ -110,13 +120,13 @@ public final class AttachmentService {
   /** The period of an own attachment starts when it is first saved. */
   private List<AttachmentId> listExpirableIds() {
     List<AttachmentId> ids = table.listIds();
-    ids.addAll(saver.getOwnIds());
+    ids.addAll(holders.getIds());
     ids.removeIf(saver::awaitsFirstSave);
     return ids;
   }
 
   private void deleteExpired(AttachmentId id) {
-    saver.removeAttachment(id);
+    holders.removeList(id);
     deleteAttachment(id, () -> {}, failure -> context.incrementCounter(Counter.STORE_FAILURES));
   }
 
@@ -146,7 +156,7 @@ public final class AttachmentService {
   public void onOptionsChanged(ChannelId channel) {
     table.getDurableIds().stream()
         .filter(id -> id.channel().equals(channel))
-        .forEach(saver::checkHandover);
+        .forEach(saver::checkAttachment);
   }
 
   /** Returns null without an own copy, and an empty list for an unsaved one. */
@@ -182,15 +192,13 @@ public final class AttachmentService {
   }
 
   /**
-   * Deletes the local copy and fails its readers. A holder may do so only after the retention
-   * period.
+   * Deletes the local copy and fails its readers. That cancels an own attachment that was never
+   * saved. A holder may do so only after the retention period.
    */
   public void deleteAttachment(
       AttachmentId id, Runnable onDeleted, Consumer<StoreException> onFailure) {
-    if (saver.awaitsFirstSave(id)) {
-      saver.removeAttachment(id);
-    }
     table.deleteAttachment(id, onDeleted, onFailure);
+    saver.checkAttachment(id);
     downloads.failDemands(
         id, new StoreException("the local copy of the attachment has been deleted", false, null));
   }
@@ -201,9 +209,9 @@ public final class AttachmentService {
     store.awaitOperations(() -> callback.accept(hasEvicted));
   }
 
-  /** Returns the number of own attachments that are not saved. */
+  /** Returns the number of own attachments that this device stores and that are not saved. */
   public int countUnsaved() {
-    return saver.listUnsaved().size();
+    return saver.countUnsaved();
   }
 
   /**
@@ -212,7 +220,8 @@ public final class AttachmentService {
    */
   public Set<ChannelId> listUnconfirmedChannels() {
     saver.checkHolders();
-    return saver.listUnconfirmed().stream()
+    return table.getDurableIds().stream()
+        .filter(id -> !saver.isHandedOver(id))
         .map(AttachmentId::channel)
         .collect(Collectors.toCollection(TreeSet::new));
   }

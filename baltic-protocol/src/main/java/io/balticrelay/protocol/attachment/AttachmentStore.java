@@ -55,6 +55,9 @@ public interface AttachmentStore {
   void raiseRole(
       AttachmentId id, AttachmentRole role, Runnable onRaised, Consumer<StoreException> onFailure);
 
+  /** Lowers the role from {@link AttachmentRole#OWN_PINNED} to {@link AttachmentRole#OWN}. */
+  void unpinOwnAttachment(AttachmentId id, Consumer<StoreException> onFailure);
+
   /** Records a use for the order of {@link #listAttachments}. */
   void recordUse(AttachmentId id);
 

@@ -143,6 +143,17 @@ final class AttachmentTable {
         });
   }
 
+  /** Ends the pin of {@code id}. Only the application deletes an own copy. */
+  void unpinAttachment(AttachmentId id) {
+    if (isOwn(id)) {
+      removeEntry(id, Objects.requireNonNull(findEntry(id)));
+      addAttachment(id, AttachmentRole.OWN);
+      store.unpinOwnAttachment(id, failure -> context.incrementCounter(Counter.STORE_FAILURES));
+    } else {
+      deleteAttachment(id);
+    }
+  }
+
   void deleteAttachment(AttachmentId id, Runnable onDeleted, Consumer<StoreException> onFailure) {
     Entry entry = findEntry(id);
     if (entry != null) {

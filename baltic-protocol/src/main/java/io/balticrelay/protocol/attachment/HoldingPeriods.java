@@ -31,6 +31,7 @@ import java.util.stream.Collectors;
  */
 final class HoldingPeriods {
   private static final String KEY_PREFIX = "attachment-holding/";
+  private static final String EXPIRY_KEY_PREFIX = "attachment-expired/";
 
   /** A receipt rewrites one record, and a state value has at most 1 MiB. */
   private static final int MAX_RECORD_ID_COUNT = 1_024;
@@ -43,6 +44,7 @@ final class HoldingPeriods {
   /** The attachments with a receipt since the start of the last run. */
   private final Set<AttachmentId> restartedIds = new HashSet<>();
 
+  private final Set<ChannelId> expiredChannels = new HashSet<>();
   private long removalCount;
   private long syncedRemovalCount;
 
@@ -77,6 +79,9 @@ final class HoldingPeriods {
       if (heldIds.isEmpty() || run.getMillisSince(record.getTime()) >= periodMillis) {
         // First, so that a full disk has space for the removal of the record.
         heldIds.forEach(deleter);
+        if (!heldIds.isEmpty() && expiredChannels.add(channel)) {
+          getState().writeValue(EXPIRY_KEY_PREFIX + channel, new byte[] {1});
+        }
         getState().removeValue(key);
         continue;
       }
@@ -91,6 +96,17 @@ final class HoldingPeriods {
       addRecord(channel, run.getTime(), prefixes.subList(index, endIndex));
     }
     context.requestSync();
+  }
+
+  /** Returns whether retention has deleted any attachment of {@code channel} from this store. */
+  boolean hasExpiredAny(ChannelId channel) {
+    context.tryStoreOperation(
+        () -> {
+          if (getState().readValue(EXPIRY_KEY_PREFIX + channel) != null) {
+            expiredChannels.add(channel);
+          }
+        });
+    return expiredChannels.contains(channel);
   }
 
   private void addRecord(ChannelId channel, ByteString time, List<Long> prefixes) {

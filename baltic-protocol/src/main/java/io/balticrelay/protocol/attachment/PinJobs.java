@@ -9,7 +9,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +34,7 @@ final class PinJobs {
   private final Downloads downloads;
   private final HoldingPeriods periods;
   private final Predicate<AttachmentId> isEligible;
-  private final Consumer<AttachmentId> pinListener;
+  private final BiConsumer<AttachmentId, Link> pinListener;
   private final List<Job> jobs = new ArrayList<>();
   private final Timer timer;
 
@@ -45,7 +45,7 @@ final class PinJobs {
       Downloads downloads,
       HoldingPeriods periods,
       Predicate<AttachmentId> isEligible,
-      Consumer<AttachmentId> pinListener) {
+      BiConsumer<AttachmentId, Link> pinListener) {
     this.pinListener = pinListener;
     this.context = context;
     this.table = table;
@@ -164,7 +164,7 @@ final class PinJobs {
     }
 
     private void onPinned() {
-      pinListener.accept(id);
+      pinListener.accept(id, upstream);
       periods.restartPeriod(id, this::onPeriodRestarted);
     }
 

@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * the attachment and finds the others in the same way, so the blocks flow along a chain, and each
  * member uploads them once. The signed receipts return along the chain.
  *
- * <p>A receipt is dropped when its link closes, because the holder may return with another disk.
+ * <p>A receipt is dropped when its link closes, because the holder may return with another disk. An
+ * old one is requested again before it completes the placement.
  */
 final class Placement {
   static final int HOLDER_COUNT = 3;
@@ -29,6 +30,12 @@ final class Placement {
    * is thus replaced before an earlier one.
    */
   private static final int PROGRESS_TIMEOUT_MILLIS = 15_000;
+
+  /** A delegate that has ended its job does not report the closing of the signer's link. */
+  private static final int MAX_RELAYED_RECEIPT_AGE_MILLIS = 5_000;
+
+  /** The signer's retention period starts at its receipt, and should start at the save. */
+  private static final int MAX_DIRECT_RECEIPT_AGE_MILLIS = 120_000;
 
   private static final Backoff CANDIDATE_BACKOFF = new Backoff(2_000, 300_000);
 
@@ -45,6 +52,7 @@ final class Placement {
   /** A neighbor that has been the delegate. */
   private static final class Candidate {
     List<Receipt> receipts = List.of();
+    long responseMillis;
     int failureCount;
     long retryMillis;
   }
@@ -60,10 +68,6 @@ final class Placement {
   void setTarget(int holderCount, List<MemberId> excludedMembers) {
     this.holderCount = holderCount;
     this.excludedMembers = excludedMembers;
-  }
-
-  List<MemberId> getExcludedMembers() {
-    return excludedMembers;
   }
 
   boolean isComplete() {
@@ -112,26 +116,59 @@ final class Placement {
   /** Replaces a delegate that has failed, and repeats the request. Call it once a second. */
   void updateDelegate() {
     long nowMillis = context.getTimeMillis();
-    if (delegate != null
-        && (!Links.isAlive(context, delegate)
-            || nowMillis - progressMillis > (long) PROGRESS_TIMEOUT_MILLIS * holderCount)) {
+    dropStalledDelegate();
+    if (delegate != null && !Links.isAlive(context, delegate)) {
       dropDelegate(0);
     }
     candidates.keySet().removeIf(link -> !Links.isOpen(context, link));
     if (isComplete()) {
-      delegate = null;
-      return;
-    }
-    if (delegate == null) {
-      delegate = selectDelegate();
-      delegateChunkCount = 0;
-      progressMillis = nowMillis;
-      nextRequestMillis = nowMillis;
+      setDelegate(dropStaleReceipts());
+    } else if (delegate == null) {
+      setDelegate(selectDelegate());
     }
     if (delegate != null && nowMillis >= nextRequestMillis) {
       nextRequestMillis = nowMillis + REFRESH_MILLIS;
       sendRequest(delegate);
     }
+  }
+
+  /** Returns whether the delegate has made no progress in time, and has been dropped for that. */
+  boolean dropStalledDelegate() {
+    boolean isStalled =
+        delegate != null
+            && context.getTimeMillis() - progressMillis
+                > (long) PROGRESS_TIMEOUT_MILLIS * holderCount;
+    if (isStalled) {
+      dropDelegate(0);
+    }
+    return isStalled;
+  }
+
+  private void setDelegate(@Nullable Link link) {
+    delegate = link;
+    delegateChunkCount = 0;
+    progressMillis = context.getTimeMillis();
+    nextRequestMillis = progressMillis;
+  }
+
+  /** Drops old receipts until one is missing. Returns the link that has sent it, or null. */
+  private @Nullable Link dropStaleReceipts() {
+    for (Map.Entry<Link, Candidate> entry : candidates.entrySet()) {
+      Candidate candidate = entry.getValue();
+      long ageMillis = context.getTimeMillis() - candidate.responseMillis;
+      List<Receipt> receipts = new ArrayList<>(candidate.receipts);
+      receipts.removeIf(
+          receipt ->
+              ageMillis
+                  > (receipt.getHolderId().equals(entry.getKey().getId())
+                      ? MAX_DIRECT_RECEIPT_AGE_MILLIS
+                      : MAX_RELAYED_RECEIPT_AGE_MILLIS));
+      candidate.receipts = receipts;
+      if (!isComplete()) {
+        return entry.getKey();
+      }
+    }
+    return null;
   }
 
   private void sendRequest(Link link) {
@@ -203,6 +240,7 @@ final class Placement {
       }
     }
     candidate.receipts = response.receipts();
+    candidate.responseMillis = context.getTimeMillis();
     int chunkCount = Math.min(response.storedChunkCount(), holderCount * id.getChunkCount());
     if (link.equals(delegate) && response.retryMillis() > 0) {
       dropDelegate(response.retryMillis());

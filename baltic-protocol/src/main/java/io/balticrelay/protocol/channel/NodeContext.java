@@ -30,6 +30,7 @@ public final class NodeContext extends PortContext {
   private final PushBatcher pushBatcher;
   private PrivacyPolicy privacyPolicy = PrivacyPolicy.NONE;
   private Consumer<PruningRun> pruningListener = run -> {};
+  private Consumer<Link> linkListener = link -> {};
   private Predicate<ChannelId> readChannelTest = channel -> false;
   private long lastSyncMillis;
   private boolean isMetered;
@@ -136,12 +137,18 @@ public final class NodeContext extends PortContext {
     return links.get(neighbor);
   }
 
+  /** Passes each later link to {@code linkListener}, which may send frames on it. */
+  public void setLinkListener(Consumer<Link> linkListener) {
+    this.linkListener = linkListener;
+  }
+
   public Link addLink(Neighbor neighbor) {
     Link link = new Link(neighbor, overlay, pushBatcher);
     // The new link must not hide that the others have stopped responding.
     onlinePeriod.updateState();
     links.put(neighbor, link);
     onlinePeriod.updateState();
+    linkListener.accept(link);
     return link;
   }
 

@@ -60,6 +60,7 @@ public final class FrameTypes {
   public static final int FLOOR_REQUEST = 113;
   public static final int FLOOR_RESPONSE = 114;
 
+  public static final int HOLDER_LIST = 119;
   public static final int ATTACHMENT_QUERY = 120;
   public static final int ATTACHMENT_AVAILABILITY = 121;
   public static final int BLOCK_REQUEST = 122;

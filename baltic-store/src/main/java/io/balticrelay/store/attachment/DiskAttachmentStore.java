@@ -178,6 +178,19 @@ public final class DiskAttachmentStore implements AttachmentStore {
   }
 
   @Override
+  public void unpinOwnAttachment(AttachmentId id, Consumer<StoreException> onFailure) {
+    submitOperation(
+        id,
+        "unpin an attachment",
+        () -> {
+          directory.installFile(directory.getFile(id), id, AttachmentRole.OWN);
+          return true;
+        },
+        isUnpinned -> {},
+        onFailure);
+  }
+
+  @Override
   public void recordUse(AttachmentId id) {
     long timeMillis = Math.max(0, wallClock.getAsLong());
     submitOperation(

@@ -307,16 +307,17 @@ class AttachmentSavingTest extends AttachmentFixture {
     world.awaitResult(limited.getNode().followChannel(CHANNEL, onDemand));
     runUntil(() -> getStatus(limited, reference).storedBytes() == 0);
     assertThat(listPinningDevices()).contains(author);
-    world.awaitResult(
-        limited
-            .getNode()
-            .followChannel(CHANNEL, ChannelOptions.DEFAULT.withPriority(FetchPriority.NORMAL)));
 
     if (isStateLost) {
+      world.awaitResult(
+          limited
+              .getNode()
+              .followChannel(CHANNEL, ChannelOptions.DEFAULT.withPriority(FetchPriority.NORMAL)));
       author.closeProcess();
       Files.delete(author.directory.resolve("store/state"));
       author.bringOnline();
     } else {
+      // Only two other members can pin it, so the author's handover does not end.
       world.awaitResult(author.getNode().followChannel(CHANNEL, onDemand));
     }
     world.runFor(90_000);

@@ -7,6 +7,8 @@ import io.balticrelay.node.attachment.ProgressListener;
 import io.balticrelay.protocol.identity.MemberId;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -20,7 +22,9 @@ import java.util.concurrent.CompletableFuture;
 /** The steps of a history that use attachments, and the checks of what is promised for them. */
 final class AttachmentSteps {
   private static final int MAX_ATTACHMENT_COUNT = 12;
+  private static final int MAX_MESH_SIZE = 10;
   private static final int MAX_BYTES = 300_000;
+  private static final int MAX_RECEIPT_AGE_MILLIS = 120_000;
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
   private final World world;
@@ -37,6 +41,9 @@ final class AttachmentSteps {
     String reference;
     long putMillis;
     boolean isDeletedByAuthor;
+
+    /** No holder's retention period has started before this time. */
+    long periodStartMillis;
 
     @Override
     public String toString() {
@@ -63,6 +70,7 @@ final class AttachmentSteps {
     attachment.author = device;
     attachment.channel = channel;
     attachment.putMillis = world.getTimeMillis();
+    attachment.periodStartMillis = attachment.putMillis;
     // The check of the files then finds any plaintext.
     String text = Operations.PRIVATE_LABEL_PREFIX + attachment.label;
     attachment.content =
@@ -154,6 +162,9 @@ final class AttachmentSteps {
         world.awaitResult(getAttachments(device).getStatus(attachment.reference));
     if (status.isSaved()) {
       recordHolders(attachment, status.holders());
+    } else if (status.isOwn() && attachment.holders.isEmpty()) {
+      attachment.periodStartMillis =
+          Math.max(attachment.putMillis, world.getTimeMillis() - MAX_RECEIPT_AGE_MILLIS);
     }
     return status;
   }
@@ -161,15 +172,21 @@ final class AttachmentSteps {
   /** Must follow a {@link QuietPeriod} of {@code onlineDevices}. */
   void checkAttachments(List<Device> onlineDevices) {
     for (ModelAttachment attachment : attachments) {
-      if (!mayHaveExpired(attachment)) {
+      if (attachment.holders.isEmpty() && onlineDevices.contains(attachment.author)) {
+        getStatus(attachment.author, attachment);
+      }
+      if (!attachment.channel.mayHaveExpired(world.getTimeMillis() - attachment.putMillis)) {
         checkSaved(attachment, onlineDevices);
+      }
+      if (!mayHaveExpired(attachment)) {
         checkCopies(attachment, onlineDevices);
+        checkPinCount(attachment, onlineDevices);
       }
     }
   }
 
   private boolean mayHaveExpired(ModelAttachment attachment) {
-    return attachment.channel.mayHaveExpired(world.getTimeMillis() - attachment.putMillis);
+    return attachment.channel.mayHaveExpired(world.getTimeMillis() - attachment.periodStartMillis);
   }
 
   private static boolean hasKeptStore(Device device, ModelAttachment attachment) {
@@ -197,6 +214,42 @@ final class AttachmentSteps {
       world.reportViolation("false_receipt", "%s counts a revoked holder", attachment);
     } else if (!status.isSaved() && candidateCount >= Application.HOLDER_COUNT) {
       world.reportViolation("unsaved_attachment", "%s is still not saved: %s", attachment, status);
+    }
+  }
+
+  /**
+   * Checks that lost holders are replaced, if a member that knows the holders has kept its store
+   * and all devices are online. Larger deployments need not link that member to a new store.
+   */
+  private void checkPinCount(ModelAttachment attachment, List<Device> onlineDevices) {
+    List<Device> members = world.devices.stream().filter(device -> !device.isRevoked).toList();
+    if (!world.features.contains(Feature.ERASURES)
+        || world.features.contains(Feature.LOST_STATE)
+        || !onlineDevices.containsAll(members)
+        || members.size() > MAX_MESH_SIZE
+        || attachment.channel.policyVersion > 0
+        || !hasKeptStore(attachment.author, attachment)
+        || members.stream().anyMatch(device -> wasLimited(device, attachment))
+        || attachment.holders.stream()
+            .noneMatch(holder -> members.contains(holder) && hasKeptStore(holder, attachment))) {
+      return;
+    }
+    List<Device> holders =
+        members.stream().filter(device -> hasPinnedFile(device, attachment)).toList();
+    if (holders.size() < Application.HOLDER_COUNT) {
+      world.reportViolation("unreplaced_holder", "only %s have pinned %s", holders, attachment);
+    }
+  }
+
+  private static boolean hasPinnedFile(Device device, ModelAttachment attachment) {
+    try {
+      return AttachmentFixture.listFiles(device).stream()
+          .map(file -> file.getFileName().toString())
+          .anyMatch(
+              name ->
+                  name.contains("-" + attachment.content.length + "-") && name.endsWith("pinned"));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

@@ -116,6 +116,11 @@ public final class SimulatedAttachmentStore implements AttachmentStore {
   }
 
   @Override
+  public void unpinOwnAttachment(AttachmentId id, Consumer<StoreException> onFailure) {
+    scheduleOperation(syncMicros, () -> openAttachment(id).role = AttachmentRole.OWN);
+  }
+
+  @Override
   public void recordUse(AttachmentId id) {}
 
   @Override

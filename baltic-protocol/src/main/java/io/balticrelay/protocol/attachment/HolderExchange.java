@@ -1,0 +1,204 @@
+package io.balticrelay.protocol.attachment;
+
+import io.balticrelay.protocol.attachment.HolderListFrame.Kind;
+import io.balticrelay.protocol.channel.Link;
+import io.balticrelay.protocol.channel.NodeContext;
+import io.balticrelay.protocol.collection.BoundedCollections;
+import io.balticrelay.protocol.context.Timer;
+import io.balticrelay.protocol.identity.MemberId;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+
+/**
+ * Spreads each {@link HolderList} among its members, and finds those that have lost their copies.
+ *
+ * <p>A new version is forwarded over the existing links. A new link gets two probes: the newest
+ * list that names its member, which an old or empty store lacks, and a random one. A member whose
+ * state differs requests all such lists, and answers each that names it wrongly.
+ */
+final class HolderExchange {
+  private static final int MAX_UPSTREAM_COUNT = 1_024;
+
+  // The requested lists share the live lane with messages.
+  private static final int BATCH_SIZE = 32;
+  private static final int BATCH_INTERVAL_MILLIS = 100;
+
+  private final NodeContext context;
+  private final AttachmentTable table;
+  private final HolderTable holders;
+  private final HoldingPeriods periods;
+  private final Host host;
+  private final Timer batchTimer;
+
+  /** The member that has got this device's last receipt, for the newest receipts. */
+  private final Map<AttachmentId, MemberId> upstreamsById = new LinkedHashMap<>();
+
+  /** The requested lists that are not sent yet. Each link is served once. */
+  private final Map<Link, Queue<AttachmentId>> unsentIdsByLink = new LinkedHashMap<>();
+
+  /** What the exchange needs from the placements. */
+  interface Host {
+    /** Returns whether this device is retiring, and three other members have pinned {@code id}. */
+    boolean isHandedOver(AttachmentId id);
+
+    void onListReplaced(AttachmentId id);
+
+    void onMemberLost(AttachmentId id);
+  }
+
+  HolderExchange(
+      NodeContext context,
+      AttachmentTable table,
+      HolderTable holders,
+      HoldingPeriods periods,
+      Host host) {
+    this.context = context;
+    this.table = table;
+    this.holders = holders;
+    this.periods = periods;
+    this.host = host;
+    batchTimer = context.createTimer(this::sendRequestedLists);
+  }
+
+  void onLinkAdded(Link link) {
+    unsentIdsByLink.keySet().removeIf(other -> !Links.isOpen(context, other));
+    List<AttachmentId> ids = holders.listSharedIds(link.getId());
+    if (!ids.isEmpty()) {
+      sendList(link, ids.get(ids.size() - 1), Kind.PROBE);
+    }
+    if (ids.size() > 1) {
+      sendList(link, ids.get(context.getRandom().nextInt(ids.size() - 1)), Kind.PROBE);
+    }
+  }
+
+  /** Accepts the next list of {@code id} from {@code upstream}, which gets a receipt for it. */
+  void addUpstream(AttachmentId id, MemberId upstream) {
+    upstreamsById.remove(id);
+    upstreamsById.put(id, upstream);
+    BoundedCollections.evictEldest(upstreamsById, MAX_UPSTREAM_COUNT);
+  }
+
+  /** Stores {@code list}, and sends it to the linked members of it and of its predecessor. */
+  void publishList(AttachmentId id, HolderList list) {
+    replaceList(id, list, context.getSelf());
+  }
+
+  private void replaceList(AttachmentId id, HolderList list, MemberId source) {
+    Set<MemberId> recipients = new HashSet<>(list.listMembers());
+    HolderList previous = holders.findList(id);
+    if (previous != null) {
+      recipients.addAll(previous.listMembers());
+    }
+    recipients.remove(source);
+    holders.putList(id, list);
+    for (Link link : context.getLinks()) {
+      if (recipients.contains(link.getId())) {
+        sendList(link, id, Kind.UPDATE);
+      }
+    }
+  }
+
+  void onFrame(Link link, HolderListFrame frame) {
+    AttachmentId id = frame.id();
+    HolderList list = frame.list();
+    HolderList stored = holders.findList(id);
+    if (frame.kind() == Kind.REQUEST) {
+      unsentIdsByLink.computeIfAbsent(
+          link, unused -> new ArrayDeque<>(holders.listSharedIds(link.getId())));
+      batchTimer.scheduleWithin(0);
+    } else if (frame.kind() == Kind.MISSING) {
+      // The sender may have pinned the attachment again for a later version.
+      if (stored != null
+          && stored.version() == list.version()
+          && stored.listMembers().contains(link.getId())) {
+        holders.removeMember(id, link.getId());
+        host.onMemberLost(id);
+      }
+    } else if (stored != null && stored.version() > list.version()) {
+      sendList(link, id, Kind.UPDATE);
+    } else if (isNamedWrongly(id, list)) {
+      sendFrame(link, id, frame.kind() == Kind.PROBE ? Kind.REQUEST : Kind.MISSING, list);
+    } else if (shouldStore(link.getId(), id, list)) {
+      if (frame.kind() == Kind.PROBE) {
+        sendFrame(link, id, Kind.REQUEST, list);
+      } else {
+        replaceList(id, adaptList(id, list), link.getId());
+        host.onListReplaced(id);
+      }
+    }
+  }
+
+  /**
+   * Returns whether {@code list} counts on a copy or a record that this device has lost or handed
+   * over. What may have expired is not lost, or the copies would renew one another forever.
+   */
+  private boolean isNamedWrongly(AttachmentId id, HolderList list) {
+    boolean isHolder = list.holders().contains(context.getSelf());
+    if (isHolder && table.isPinned(id)) {
+      return host.isHandedOver(id);
+    }
+    boolean lacksState =
+        isHolder
+            || (context.getSelf().equals(list.author())
+                && !holders.wasSaved(id)
+                && !table.isDurable(id));
+    return lacksState && (holders.findList(id) != null || !periods.hasExpiredAny(id.channel()));
+  }
+
+  /**
+   * A list is not signed, so only a member of its predecessor, or the upstream of a receipt, may
+   * replace one. No list makes an own attachment saved for the first time.
+   */
+  private boolean shouldStore(MemberId sender, AttachmentId id, HolderList list) {
+    HolderList stored = holders.findList(id);
+    if (stored == null) {
+      return table.findRole(id) == AttachmentRole.PINNED;
+    }
+    return list.version() > stored.version()
+        && (stored.listMembers().contains(sender) || sender.equals(upstreamsById.get(id)));
+  }
+
+  /** Applies this device's revocations, and its own knowledge of the author. */
+  private HolderList adaptList(AttachmentId id, HolderList list) {
+    HolderList stored = holders.findList(id);
+    boolean keepsAuthor =
+        list.author() == null || context.getSelf().equals(list.author()) || holders.wasSaved(id);
+    MemberId storedAuthor = stored == null ? null : stored.author();
+    return list.withAuthor(keepsAuthor ? storedAuthor : list.author())
+        .removeMembers(
+            member -> !member.equals(context.getSelf()) && context.getOverlay().isRevoked(member));
+  }
+
+  private void sendRequestedLists() {
+    unsentIdsByLink.keySet().removeIf(link -> !Links.isOpen(context, link));
+    unsentIdsByLink.forEach(
+        (link, ids) -> {
+          for (int count = 0;
+              count < BATCH_SIZE && !ids.isEmpty() && link.isLiveLaneWritable();
+              count++) {
+            sendList(link, ids.remove(), Kind.UPDATE);
+          }
+          if (!ids.isEmpty()) {
+            batchTimer.scheduleWithin(BATCH_INTERVAL_MILLIS);
+          }
+        });
+  }
+
+  private void sendList(Link link, AttachmentId id, Kind kind) {
+    HolderList list = holders.findList(id);
+    if (list != null) {
+      sendFrame(link, id, kind, list);
+    }
+  }
+
+  private static void sendFrame(Link link, AttachmentId id, Kind kind, HolderList list) {
+    if (!link.isLiveLaneFull()) {
+      link.sendFrame(new HolderListFrame(id, kind, list));
+    }
+  }
+}
