@@ -149,7 +149,8 @@ class DashboardUpdateIT extends DashboardFixture {
     saveScreenshot("phone");
     assertThat(browser.executeScript("return document.body.scrollWidth <= innerWidth"))
         .isEqualTo(true);
-    fleet.runSuccessfully("channel", "remove-member", channel, phone.id(), "--data", "contact");
+    fleet.runSuccessfully(
+        "channel", "remove-member", channel, phone.id(), "--data", "contact", "--wait=stored");
     waitForText(browser, "channel-problem", "has removed this device");
     fleet.runSuccessfully(
         "device", "revoke", "--deployment", "authority", "--data", "contact", phone.id());

@@ -197,23 +197,26 @@ public abstract class BalticNode implements AutoCloseable {
    * Unfollows {@code channel}, and deletes its messages once three other members have acknowledged
    * them. The device then is no holder of it, as after {@link ChannelOptions#withMaxBytes}.
    *
-   * @return false if messages are left at the timeout. The node continues until it stops, or until
-   *     the channel is followed again.
+   * @return false if messages are left at the timeout, after which the node continues until it
+   *     stops. A follow ends the eviction, and this call.
    */
   public abstract CompletableFuture<Boolean> evictChannel(String channel, Duration timeout);
 
   /**
-   * Goes online, and completes once every channel that is neither paused nor on demand has caught
-   * up and every own post is saved, or else at the timeout. The node stays online.
+   * Goes online, and completes once the node may be closed, or else at the timeout. Each channel
+   * that is neither paused nor on demand has then caught up by a comparison that began after this
+   * call, and all earlier writes are saved. The node stays online.
    */
   public abstract CompletableFuture<SyncResult> syncChannels(Duration timeout);
 
   /**
    * The state at the end of {@link #syncChannels}.
    *
-   * @param isCaughtUp false also while a log is unreadable, and may have uncounted posts
+   * @param isCaughtUp false also without a link, while a key that has arrived is not yet decrypted,
+   *     and while unreadable files may have uncounted writes
    * @param missingCount the messages that peers have announced and this device lacks
-   * @param unsavedCount the own posts that are not yet saved
+   * @param unsavedCount the own posts and attachments that are not yet saved, plus the channels
+   *     that {@link #awaitChangesSaved} would wait for
    */
   public record SyncResult(boolean isCaughtUp, long missingCount, long unsavedCount) {
     public boolean isComplete() {
@@ -307,9 +310,21 @@ public abstract class BalticNode implements AutoCloseable {
    */
   public abstract CompletableFuture<Void> addChannelMember(String channel, Credential member);
 
-  /** Removes {@code member}. It can read nothing that an author posts after learning of this. */
+  /**
+   * Removes {@code member}, also while offline. It can read nothing that an author posts after
+   * learning of this, so call {@link #awaitChangesSaved} or {@link #syncChannels} before closing.
+   */
   public abstract CompletableFuture<MemberRemoval> removeChannelMember(
       String channel, MemberId member);
+
+  /**
+   * Waits until three other members have synced the roster changes, grants, appointments and
+   * retention policies that this device has made or applied in {@code channel}.
+   *
+   * @return false at the timeout, or once the node is offline. The node keeps trying, also after a
+   *     restart.
+   */
+  public abstract CompletableFuture<Boolean> awaitChangesSaved(String channel, Duration timeout);
 
   /** Stores and spreads the result of {@link Appointments#signAppointment}. */
   public abstract CompletableFuture<Void> applyAppointment(String channel, String appointment);

@@ -79,12 +79,16 @@ final class ApiClient {
 
   /** Posts to a {@code path} that takes {@code timeout_ms}. */
   JsonNode postWithTimeout(String path, int timeoutSeconds) throws IOException {
+    return sendWithTimeout("POST", path, timeoutSeconds);
+  }
+
+  JsonNode sendWithTimeout(String method, String path, int timeoutSeconds) throws IOException {
     if (timeoutSeconds < 0 || timeoutSeconds > 3_600) {
       throw new IllegalArgumentException(
           "--timeout-s must be from 0 to 3600, got " + timeoutSeconds);
     }
     HttpURLConnection request =
-        createRequest("POST", path + "?timeout_ms=" + timeoutSeconds * 1_000);
+        createRequest(method, path + "?timeout_ms=" + timeoutSeconds * 1_000);
     request.setReadTimeout(RESPONSE_TIMEOUT_MILLIS + timeoutSeconds * 1_000);
     return readJson(request);
   }

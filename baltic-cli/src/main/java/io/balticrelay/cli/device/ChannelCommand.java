@@ -125,20 +125,50 @@ public final class ChannelCommand {
 
   @Command(
       name = "remove-member",
-      description =
-          "Remove a member from a private channel. Each author that learns of it uses a new key.",
+      description = {
+        "Remove a member from a private channel. Each author that learns of it uses a new key.",
+        "Exits with 0 once three other members have the removal."
+      },
       footer = {
         "",
         "Example:",
         "  baltic channel remove-member --data laptop1 CHANNEL 5f0c6a1e9b3d2c47"
       })
-  void removeMember(@Mixin DataOption data, @Mixin MemberArguments target, @Mixin JsonOption json)
+  void removeMember(
+      @Mixin DataOption data,
+      @Mixin MemberArguments target,
+      @Option(
+              names = "--wait",
+              paramLabel = "saved|stored",
+              defaultValue = "saved",
+              description =
+                  "Wait for three other members (the default), or only for this device's disk.")
+          PostCommand.State awaitedState,
+      @Option(
+              names = "--timeout-s",
+              paramLabel = "N",
+              defaultValue = "25",
+              description =
+                  "Exit with 1 if the removal is not saved after this time. Default: ${DEFAULT-VALUE}.")
+          int timeoutSeconds,
+      @Mixin JsonOption json)
       throws IOException {
     String path = target.getMemberPath();
-    JsonNode removal = ApiClient.forDataDirectory(data.directory).sendRequest("DELETE", path);
+    boolean awaitsSave = awaitedState == PostCommand.State.SAVED;
+    JsonNode removal =
+        ApiClient.forDataDirectory(data.directory)
+            .sendWithTimeout("DELETE", path, awaitsSave ? timeoutSeconds : 0);
+    boolean isSaved = removal.path("saved").asBoolean();
+    if (awaitsSave && !isSaved) {
+      throw new IOException(
+          "the removal of member "
+              + target.memberId
+              + " is stored, but fewer than three other members have it, so authors may still encrypt for that member; keep this node online, and check with 'baltic sync'");
+    }
     boolean isKeyDisclosed = removal.path("keyDisclosed").asBoolean(true);
     Map<String, Object> result = target.describeArguments();
     result.put("keyDisclosed", isKeyDisclosed);
+    result.put("saved", isSaved);
     json.printResult(
         "removed member "
             + target.memberId

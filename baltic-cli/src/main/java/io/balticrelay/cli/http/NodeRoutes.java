@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 /** The routes that control and describe the node. */
 final class NodeRoutes {
   private static final int DEFAULT_TIMEOUT_MILLIS = 25_000;
-  private static final int MAX_TIMEOUT_MILLIS = 3_600_000;
+  static final int MAX_TIMEOUT_MILLIS = 3_600_000;
 
   private final BalticNode node;
   private final ReadBudget budget;

@@ -5,6 +5,7 @@ import io.balticrelay.node.ChannelMembers;
 import io.balticrelay.node.Credentials;
 import io.balticrelay.protocol.identity.Credential;
 import io.balticrelay.protocol.identity.MemberId;
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -41,12 +42,16 @@ final class PrivateChannelRoutes {
                     exchange.getParameter("credential"))));
     router.addRoute(
         "DELETE",
-        membersPath + "/{member}",
+        membersPath + "/{member}?timeout_ms",
         (exchange, path) ->
             exchange.sendJsonWhenComplete(
-                node.removeChannelMember(path.get(0), MemberId.parse(path.get(1)))
-                    .thenApply(
-                        removal -> Json.createObject("keyDisclosed", removal.isKeyDisclosed()))));
+                removeMember(
+                    node,
+                    path.get(0),
+                    MemberId.parse(path.get(1)),
+                    Duration.ofMillis(
+                        exchange.getLongParameter(
+                            "timeout_ms", 0, NodeRoutes.MAX_TIMEOUT_MILLIS)))));
     router.addRoute(
         "GET",
         "/v1/credential",
@@ -87,6 +92,18 @@ final class PrivateChannelRoutes {
           "credential is that of member " + credential.getMemberId() + ", expected " + member);
     }
     return node.addChannelMember(channel, credential);
+  }
+
+  private static CompletableFuture<Map<String, Object>> removeMember(
+      BalticNode node, String channel, MemberId member, Duration timeout) {
+    return node.removeChannelMember(channel, member)
+        .thenCompose(
+            removal ->
+                node.awaitChangesSaved(channel, timeout)
+                    .thenApply(
+                        isSaved ->
+                            Json.createObject(
+                                "keyDisclosed", removal.isKeyDisclosed(), "saved", isSaved)));
   }
 
   private static Map<String, Object> describeMembers(ChannelMembers members) {

@@ -50,6 +50,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -66,6 +67,12 @@ public final class DefaultBalticNode extends BalticNode {
 
   /** The end of the chain that keeps the changes of the followed set in call order. */
   private CompletableFuture<?> lastChannelChange = CompletableFuture.completedFuture(null);
+
+  /**
+   * The token of the running evictions of each channel. A follow removes it, which ends them.
+   * Confined to the protocol thread.
+   */
+  private final Map<ChannelId, Object> evictionTokens = new HashMap<>();
 
   public DefaultBalticNode(NodeEngine engine) {
     this.engine = engine;
@@ -224,6 +231,7 @@ public final class DefaultBalticNode extends BalticNode {
               engine.followedChannels.addChannel(name, options);
             },
             () -> {
+              evictionTokens.remove(id);
               engine.applyChannel(name);
               engine.attachments.onOptionsChanged(id);
               engine.subscriptions.onChannelChanged(id);
@@ -250,10 +258,11 @@ public final class DefaultBalticNode extends BalticNode {
 
   @Override
   public CompletableFuture<Void> unfollowChannel(String channel) {
-    return futures.publishResult(removeChannel(channel));
+    return futures.publishResult(removeChannel(channel, () -> {}));
   }
 
-  private CompletableFuture<Void> removeChannel(String channel) {
+  /** Runs {@code onRemoved} on the protocol thread, before any later change of the followed set. */
+  private CompletableFuture<Void> removeChannel(String channel, Runnable onRemoved) {
     String name = resolveName(channel);
     ChannelId id = ChannelId.fromName(name);
     return changeChannels(
@@ -273,6 +282,7 @@ public final class DefaultBalticNode extends BalticNode {
           messaging.unfollowChannel(id);
           engine.incompleteChannels.setCaughtUp(id, false);
           engine.subscriptions.onChannelChanged(id);
+          onRemoved.run();
         });
   }
 
@@ -280,20 +290,16 @@ public final class DefaultBalticNode extends BalticNode {
   public CompletableFuture<Boolean> evictChannel(String channel, Duration timeout) {
     ConditionPoller.checkTimeout(timeout);
     ChannelId id = resolveId(channel);
+    CompletableFuture<Object> token = new CompletableFuture<>();
     return futures.publishResult(
-        removeChannel(channel)
+        removeChannel(
+                channel,
+                () -> token.complete(evictionTokens.computeIfAbsent(id, key -> new Object())))
             .thenCompose(
                 unfollowed ->
                     engine.calls.runCall(
                         task -> engine.store.prepareLog(id, task), engine.store::requireWritable))
-            .thenCompose(
-                opened ->
-                    ConditionPoller.pollState(
-                        engine.calls,
-                        engine.scheduler,
-                        timeout,
-                        () -> messaging.deleteMessages(id),
-                        Boolean::booleanValue))
+            .thenCompose(opened -> deleteMessages(id, token.join(), timeout))
             .thenCompose(
                 isDeleted ->
                     engine
@@ -302,9 +308,20 @@ public final class DefaultBalticNode extends BalticNode {
                         .thenApply(deleted -> isDeleted)));
   }
 
+  private CompletableFuture<Boolean> deleteMessages(ChannelId id, Object token, Duration timeout) {
+    BooleanSupplier isCancelled = () -> !token.equals(evictionTokens.get(id));
+    return ConditionPoller.pollState(
+        engine.calls,
+        engine.scheduler,
+        timeout,
+        () -> !isCancelled.getAsBoolean() && messaging.deleteMessages(id),
+        isDeleted -> isDeleted || isCancelled.getAsBoolean());
+  }
+
   @Override
   public CompletableFuture<SyncResult> syncChannels(Duration timeout) {
     ConditionPoller.checkTimeout(timeout);
+    ShortSync sync = new ShortSync(engine, getLastChannelChange());
     return futures.publishResult(
         engine
             .calls
@@ -315,8 +332,28 @@ public final class DefaultBalticNode extends BalticNode {
                         engine.calls,
                         engine.scheduler,
                         timeout,
-                        () -> StatusReader.readSyncResult(engine),
+                        sync::pollResult,
                         SyncResult::isComplete)));
+  }
+
+  @Override
+  public CompletableFuture<Boolean> awaitChangesSaved(String channel, Duration timeout) {
+    ConditionPoller.checkTimeout(timeout);
+    ChannelId id = resolveId(channel);
+    return futures.publishResult(
+        runIfFollowed(channel, () -> {})
+            .thenCompose(
+                checked ->
+                    ConditionPoller.pollState(
+                        engine.calls,
+                        engine.scheduler,
+                        timeout,
+                        () -> !messaging.getChannelsWithUnsavedStatements().contains(id),
+                        isSaved -> isSaved || membership.getState() == Membership.State.OFFLINE)));
+  }
+
+  private synchronized CompletableFuture<?> getLastChannelChange() {
+    return lastChannelChange;
   }
 
   private synchronized CompletableFuture<Void> changeChannels(
@@ -465,7 +502,11 @@ public final class DefaultBalticNode extends BalticNode {
     return futures.publishResult(
         syncAfter(
             callback -> engine.store.syncWrites(id, callback),
-            runIfFollowed(channel, () -> messaging.applyRetention(id, statement))));
+            engine
+                .services
+                .pendingWrites()
+                .trackWrite(
+                    runIfFollowed(channel, () -> messaging.applyRetention(id, statement)))));
   }
 
   @Override
@@ -508,12 +549,16 @@ public final class DefaultBalticNode extends BalticNode {
   public CompletableFuture<Void> addChannelMember(String channel, MemberId member) {
     Objects.requireNonNull(member, "member");
     return futures.publishResult(
-        computeRosterChange(channel, target -> target.tryAddMember(member))
-            .thenCompose(
-                isAdded ->
-                    isAdded
-                        ? CompletableFuture.completedFuture(null)
-                        : addAfterLookup(channel, member)));
+        engine
+            .services
+            .pendingWrites()
+            .trackWrite(
+                computeRosterChange(channel, target -> target.tryAddMember(member))
+                    .thenCompose(
+                        isAdded ->
+                            isAdded
+                                ? CompletableFuture.completedFuture(null)
+                                : addAfterLookup(channel, member))));
   }
 
   @Override
@@ -541,7 +586,12 @@ public final class DefaultBalticNode extends BalticNode {
   public CompletableFuture<Void> applyAppointment(String channel, String appointment) {
     Statement statement = StatementText.parseStatement("appointment", appointment);
     return futures.publishResult(
-        changeRoster(channel, target -> target.applyAppointment(statement)));
+        changeRoster(
+            channel,
+            target -> {
+              target.applyAppointment(statement);
+              messaging.saveAppliedStatement(resolveId(channel));
+            }));
   }
 
   private CompletableFuture<Void> changeRoster(String channel, Consumer<PrivateChannel> change) {
@@ -564,7 +614,8 @@ public final class DefaultBalticNode extends BalticNode {
             engine.services.createLogGate(name),
             () -> change.apply(engine.privateChannels.getChannel(name)));
     return syncAfter(
-            callback -> engine.store.syncWrites(id, callback), result.thenAccept(value -> {}))
+            callback -> engine.store.syncWrites(id, callback),
+            engine.services.pendingWrites().trackWrite(result.thenAccept(value -> {})))
         .thenCompose(
             synced ->
                 engine.diskReads.submitTask(() -> engine.privateChannels.writeRosterFile(name)))
@@ -612,7 +663,11 @@ public final class DefaultBalticNode extends BalticNode {
     return futures.publishResult(
         syncAfter(
             callback -> engine.store.syncWrites(parsed.channel(), callback),
-            engine.calls.runCall(() -> parsed.addTo(messaging.getStatements(parsed.channel())))));
+            engine.calls.runCall(
+                () -> {
+                  parsed.addTo(messaging.getStatements(parsed.channel()));
+                  messaging.saveAppliedStatement(parsed.channel());
+                })));
   }
 
   @Override

@@ -9,6 +9,7 @@ import io.balticrelay.node.internal.attachment.AttachmentHost;
 import io.balticrelay.node.internal.execution.ApplicationFutures;
 import io.balticrelay.node.internal.execution.DiskReads;
 import io.balticrelay.node.internal.execution.EventLoopScheduler;
+import io.balticrelay.node.internal.execution.PendingWrites;
 import io.balticrelay.node.internal.execution.ProtocolCalls;
 import io.balticrelay.node.internal.execution.StoreMonitor;
 import io.balticrelay.node.internal.lan.LanAnnouncer;
@@ -210,6 +211,7 @@ public final class NodeEngine implements PrivacyHost {
             scheduler,
             calls,
             futures,
+            new PendingWrites(),
             store,
             storeMonitor,
             diskReads,

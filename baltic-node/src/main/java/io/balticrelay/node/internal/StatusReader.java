@@ -1,6 +1,5 @@
 package io.balticrelay.node.internal;
 
-import io.balticrelay.node.BalticNode;
 import io.balticrelay.node.ChannelProgress;
 import io.balticrelay.node.HistoryFloor;
 import io.balticrelay.node.NodeStatus;
@@ -70,7 +69,7 @@ final class StatusReader {
   }
 
   /** The outbox of a read-only store may have unread posts in any channel. */
-  private static List<ChannelId> listUncountedChannels(NodeEngine engine) {
+  static List<ChannelId> listUncountedChannels(NodeEngine engine) {
     Set<ChannelId> channels = new LinkedHashSet<>(engine.protocol.getMessaging().checkClosedLogs());
     if (engine.store.getReadOnlyReason() != null) {
       channels.addAll(engine.followedChannels.getAll().values());
@@ -121,24 +120,6 @@ final class StatusReader {
             status.isLimited(),
             status.isHandingOver(),
             status.limitedPeerCount()));
-  }
-
-  /** Runs on the protocol thread. */
-  static BalticNode.SyncResult readSyncResult(NodeEngine engine) {
-    Messaging messaging = engine.protocol.getMessaging();
-    boolean isCaughtUp = true;
-    long missingCount = 0;
-    for (Map.Entry<String, ChannelId> channel : engine.followedChannels.getAll().entrySet()) {
-      if (engine.followedChannels.getPriority(channel.getKey()).isFetched()) {
-        Messaging.ChannelStatus status = messaging.getChannelStatus(channel.getValue());
-        isCaughtUp &= status.isCaughtUp();
-        missingCount += status.missingCount();
-      }
-    }
-    return new BalticNode.SyncResult(
-        isCaughtUp && listUncountedChannels(engine).isEmpty(),
-        missingCount,
-        messaging.getUnsavedCounts().values().stream().mapToLong(Long::longValue).sum());
   }
 
   /** Runs on the protocol thread. */

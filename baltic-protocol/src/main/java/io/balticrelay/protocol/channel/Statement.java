@@ -38,6 +38,9 @@ public record Statement(
   /** The start of the kinds of {@link #signShared}. */
   public static final String SHARED_KIND_PREFIX = "shared ";
 
+  /** The kind by which a follower of a private channel publishes the key for its grants. */
+  public static final String PUBLIC_KEY_KIND = StatementSet.PRIVATE_KIND_PREFIX + "public key 1";
+
   /** Replaces the channel in the subject of a shared statement. */
   private static final ChannelId SHARED_SCOPE = new ChannelId(0);
 

@@ -14,6 +14,7 @@ import io.balticrelay.protocol.message.Dependency;
 import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.message.VerifiedRange;
 import io.balticrelay.protocol.port.MessageStore;
+import io.balticrelay.protocol.reconciliation.RequestedComparison;
 import io.balticrelay.protocol.replication.UnsavedPost;
 import io.balticrelay.protocol.sync.Digest;
 import java.util.List;
@@ -81,6 +82,18 @@ public interface Messaging {
 
   /** Returns a new map with the positive numbers of own posts that are not saved. */
   Map<ChannelId, Long> getUnsavedCounts();
+
+  /**
+   * Returns the open channels with own roster changes, grants or applied statements that fewer than
+   * three other members have acknowledged. {@link #checkClosedLogs} has the closed ones.
+   */
+  List<ChannelId> getChannelsWithUnsavedStatements();
+
+  /** Finds three holders for a statement of the authority that the caller has just added. */
+  void saveAppliedStatement(ChannelId channel);
+
+  /** Starts a new comparison with the peers, or returns null if {@code channel} is not open. */
+  @Nullable RequestedComparison requestComparison(ChannelId channel);
 
   /**
    * Returns the closed logs that may have unsaved own posts which {@link #getUnsavedCounts} omits,

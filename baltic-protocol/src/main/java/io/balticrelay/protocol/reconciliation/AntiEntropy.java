@@ -129,6 +129,21 @@ public final class AntiEntropy implements ListingQueue.Host {
     queueComparison(state);
   }
 
+  /**
+   * Runs {@code onCompared} after comparisons of both sets that begin no earlier than this call.
+   */
+  void compareSets(ChannelPeer peer, Runnable onCompared) {
+    int[] remainingCount = {2};
+    Runnable callback =
+        () -> {
+          if (--remainingCount[0] == 0) {
+            onCompared.run();
+          }
+        };
+    getState(peer).heads.reconciler.requestComparison(callback);
+    peer.compareStatements(callback);
+  }
+
   private void queueComparison(PeerState state) {
     state.heads.postponeComparison();
     state.heads.reconciler.prepareComparison();

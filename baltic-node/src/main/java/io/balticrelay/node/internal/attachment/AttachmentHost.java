@@ -95,6 +95,15 @@ public final class AttachmentHost {
     return channels;
   }
 
+  /** Runs on the protocol thread. Returns -1 while the attachments cannot be listed. */
+  public int countUnsaved() {
+    if (service == null) {
+      return -1;
+    }
+    service.checkHolders();
+    return service.countUnsaved();
+  }
+
   /** Runs on the protocol thread, possibly before this member's descriptor has the revocation. */
   public void onMemberRevoked() {
     if (service != null) {

@@ -60,7 +60,7 @@ public final class DefaultAttachments implements Attachments {
           new AttachmentPut(host, ChannelId.fromName(name), content, size, listener, result)
               .startPut();
         });
-    return result;
+    return host.services.pendingWrites().trackWrite(result);
   }
 
   @Override
@@ -76,7 +76,7 @@ public final class DefaultAttachments implements Attachments {
     } else {
       new AttachmentPut(host, id, content, -1, listener, result).startPut();
     }
-    return result;
+    return host.services.pendingWrites().trackWrite(result);
   }
 
   @Override

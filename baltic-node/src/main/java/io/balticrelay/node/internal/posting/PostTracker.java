@@ -101,13 +101,18 @@ public final class PostTracker {
       stored =
           refusePosts("posts arrive faster than this device's CPU can save them; retry in 1 s");
     } else {
+      Runnable releaseWrites = services.pendingWrites().addWrites(requests.size());
       stored =
           calls
               .<Void>submitCall(
                   task -> queue.addTask(services.createLogGate(channelName), task),
-                  submission::storePosts)
+                  promise -> {
+                    releaseWrites.run();
+                    submission.storePosts(promise);
+                  })
               .whenComplete(
                   (result, failure) -> {
+                    releaseWrites.run();
                     unstoredBytes.release(byteCount);
                     admission.release(submission.size());
                   });

@@ -98,7 +98,7 @@ public final class PrivateChannel {
     crypto = new ChannelCrypto(services.identity(), name);
     KeyWrapper wrapper = new KeyWrapper(crypto.deriveSecret("hpke key"));
     vault = new KeyVault(self, statements, services.store().getChannelState(id), crypto, wrapper);
-    grantDelay = new CredentialGrantDelay(services.scheduler(), this::invalidateState);
+    grantDelay = new CredentialGrantDelay(services, id, this::invalidateState);
     publisher = new KeyPublisher(id, statements, services.authenticator(), crypto, wrapper);
     ownChanges = new OwnRosterChanges(services.store().getChannelState(id));
     uncheckedAdditions =
@@ -508,6 +508,10 @@ public final class PrivateChannel {
   boolean isKeyDelayed() {
     refreshKeyRing();
     return isAwaitingDelayedKey();
+  }
+
+  boolean hasDelayedGrant() {
+    return !tryTask(this::refreshKeyRing) || grantDelay.hasDelayedGrant();
   }
 
   private boolean isAwaitingDelayedKey() {

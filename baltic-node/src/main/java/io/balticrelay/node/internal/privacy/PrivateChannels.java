@@ -247,6 +247,12 @@ public final class PrivateChannels implements PrivacyPolicy, AutoCloseable {
     return PrivateChannelNames.isPrivate(name) ? ChannelAccess.NO_ROSTER : ChannelAccess.READABLE;
   }
 
+  /** Returns whether a key that has arrived is yet to be decrypted. Runs on the protocol thread. */
+  public boolean hasDelayedGrant(String name) {
+    PrivateChannel channel = channelsByName.get(name);
+    return channel != null && channel.hasDelayedGrant();
+  }
+
   /** Blocks until the name and the roster are durable, if {@code name} is private. */
   public void writeRosterFile(String name) {
     if (PrivateChannelNames.isPrivate(name)) {

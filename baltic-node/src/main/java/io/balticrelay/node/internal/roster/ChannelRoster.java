@@ -38,7 +38,7 @@ public final class ChannelRoster {
       StatementSet.PRIVATE_KIND_PREFIX + "administrator 1";
 
   /** Each follower's statement. The body is the key for which its grants are encrypted. */
-  public static final String PUBLIC_KEY_KIND = StatementSet.PRIVATE_KIND_PREFIX + "public key 1";
+  public static final String PUBLIC_KEY_KIND = Statement.PUBLIC_KEY_KIND;
 
   /** The start of an addition's body. Earlier builds wrote only this, or nothing for a removal. */
   public static final ByteString ADDITION = ByteString.copyFrom(new byte[] {1});

@@ -4,6 +4,7 @@ import io.balticrelay.node.identity.DeviceIdentity;
 import io.balticrelay.node.internal.execution.ApplicationFutures;
 import io.balticrelay.node.internal.execution.DiskReads;
 import io.balticrelay.node.internal.execution.EventLoopScheduler;
+import io.balticrelay.node.internal.execution.PendingWrites;
 import io.balticrelay.node.internal.execution.ProtocolCalls;
 import io.balticrelay.node.internal.execution.StoreMonitor;
 import io.balticrelay.protocol.ProtocolNode;
@@ -26,6 +27,7 @@ public record NodeServices(
     EventLoopScheduler scheduler,
     ProtocolCalls calls,
     ApplicationFutures futures,
+    PendingWrites pendingWrites,
     DiskStore store,
     StoreMonitor storeMonitor,
     DiskReads diskReads,
