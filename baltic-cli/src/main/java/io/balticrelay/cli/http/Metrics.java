@@ -115,8 +115,8 @@ final class Metrics {
         channel -> channel.syncState() == SyncState.BEHIND ? 1 : 0);
     addChannelGauge(
         "channel_paused",
-        "1 if the channel is paused",
-        channel -> channel.priority() == FetchPriority.PAUSED ? 1 : 0);
+        "1 if the channel is paused or on demand",
+        channel -> channel.priority().isFetched() ? 0 : 1);
     addChannelGauge(
         "channel_eager_peers",
         "Peers in the broadcast tree",

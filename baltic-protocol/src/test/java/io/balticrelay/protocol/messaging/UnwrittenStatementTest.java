@@ -36,6 +36,7 @@ class UnwrittenStatementTest extends RetentionFleet {
   @Test
   void outlivesTheClosingOfItsChannel() {
     receiveStatementOnFullDisk();
+    author.disconnect(); // It would recruit the holder for its unsaved statement.
     holder.service.unfollowChannel(CHANNEL);
     fleet.advanceTime(5_000);
     holder.disconnect();
