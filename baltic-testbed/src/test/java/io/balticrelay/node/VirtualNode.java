@@ -4,11 +4,13 @@ import io.balticrelay.node.internal.DefaultBalticNode;
 import io.balticrelay.node.internal.DefaultNodeBuilder;
 import io.balticrelay.node.internal.NodeEngine;
 import io.balticrelay.node.internal.execution.NodeEnvironment;
+import io.balticrelay.protocol.channel.Statement;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.Hash;
 import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.message.VerifiedRange;
+import io.balticrelay.protocol.messaging.Messaging;
 import io.balticrelay.protocol.port.Transport;
 import io.balticrelay.store.ChannelReader;
 import io.balticrelay.store.DiskStore;
@@ -19,6 +21,7 @@ import io.balticrelay.testbed.simulator.engine.VirtualProcess;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -145,6 +148,31 @@ public final class VirtualNode {
 
   public BalticNode getNode() {
     return node;
+  }
+
+  /** Returns a new list of the statements of {@code channel}. */
+  public List<Statement> listStatements(String channel) {
+    return engine
+        .protocol
+        .getMessaging()
+        .getStatements(ChannelId.fromName(channel))
+        .getItems(0, -1);
+  }
+
+  public List<MemberId> listPeers(String channel) {
+    Messaging.ChannelStatus status =
+        engine.protocol.getMessaging().getChannelStatus(ChannelId.fromName(channel));
+    List<MemberId> peers = new ArrayList<>(status.eagerPeers());
+    peers.addAll(status.lazyPeers());
+    return peers;
+  }
+
+  /** Returns whether the log of {@code channel} has delivered the message {@code id}. */
+  public boolean hasMessage(String channel, MessageId id) {
+    return engine
+        .store
+        .getReader(ChannelId.fromName(channel))
+        .hasDeliveredPost(id.author(), id.postId());
   }
 
   /** Returns the last message in the log of {@code channel}, without decrypting it. */

@@ -4,7 +4,6 @@ import io.balticrelay.node.ChannelAccess;
 import io.balticrelay.node.ChannelProgress;
 import io.balticrelay.node.NodeStatus;
 import io.balticrelay.node.StorageStatus;
-import io.balticrelay.protocol.channel.FetchPriority;
 import io.balticrelay.protocol.channel.SyncState;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.membership.Membership;

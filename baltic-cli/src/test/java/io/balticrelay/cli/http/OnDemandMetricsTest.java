@@ -21,7 +21,8 @@ class OnDemandMetricsTest {
     InetSocketAddress anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     Authority.fromSeed(1).enrollDevice(DeviceClass.LAPTOP).saveIdentity(directory);
     try (BalticNode node = BalticNode.builder(directory).setListenAddress(anyPort).start()) {
-      node.followChannel("chat", ChannelOptions.DEFAULT.withPriority(FetchPriority.ON_DEMAND)).join();
+      node.followChannel("chat", ChannelOptions.DEFAULT.withPriority(FetchPriority.ON_DEMAND))
+          .join();
       assertThat(Metrics.formatStatus(node.getStatus().join(), 0))
           .contains("baltic_channel_paused{channel_id=\"" + ChannelId.fromName("chat") + "\"} 1");
     }

@@ -406,6 +406,9 @@ class AttachmentSavingTest extends AttachmentFixture {
   private Device extendRetentionWithoutOneMember(boolean isArchive) throws IOException {
     startDevices(6);
     Device stale = listBystanders(awaitHolders(putContent(createContent(PHOTO_BYTES)))).get(0);
+    // The author would recruit the holders for its policy. This refusal has no effect.
+    Frame ignored = new RecruitFrame(ChannelId.fromName("other"), 0, RecruitFrame.Kind.REFUSAL);
+    world.frameRewriters.put(author, frame -> frame instanceof RecruitFrame ? ignored : frame);
     world.awaitResult(stale.getNode().followChannel(CHANNEL));
     applyRetention(1, 1);
     world.runFor(10_000);
@@ -416,6 +419,7 @@ class AttachmentSavingTest extends AttachmentFixture {
     stale.closeProcess();
     applyRetention(30, 2);
     world.devices.stream().filter(Device::hasProcess).forEach(Device::closeProcess);
+    world.frameRewriters.clear();
     world.runFor(TimeUnit.DAYS.toMillis(2));
     return stale;
   }

@@ -169,6 +169,19 @@ final class AttachmentSteps {
     return status;
   }
 
+  /** Must follow a complete sync of {@code author}. */
+  void checkAllSaved(Device author) {
+    for (ModelAttachment attachment : attachments) {
+      if (attachment.author == author
+          && hasKeptStore(author, attachment)
+          && !attachment.isDeletedByAuthor
+          && !mayHaveExpired(attachment)
+          && !getStatus(author, attachment).isSaved()) {
+        world.reportViolation("unsaved_after_sync", "%s is not saved", attachment);
+      }
+    }
+  }
+
   /** Must follow a {@link QuietPeriod} of {@code onlineDevices}. */
   void checkAttachments(List<Device> onlineDevices) {
     for (ModelAttachment attachment : attachments) {

@@ -81,6 +81,9 @@ final class Operations {
     addOperation(Feature.ATTACHMENTS, 6, attachments::putAttachment);
     addOperation(Feature.ATTACHMENTS, 5, attachments::openAttachment);
     addOperation(Feature.ATTACHMENTS, 2, attachments::deleteAttachment);
+    ShortSyncSteps shortSyncs =
+        new ShortSyncSteps(world, this::startPosts, attachments, this::writeStatement);
+    addOperation(Feature.SHORT_SYNCS, 5, shortSyncs::syncAndClose);
   }
 
   private void addOperation(Feature feature, int weight, Operation operation) {
@@ -289,6 +292,15 @@ final class Operations {
           RetentionPolicies.signPolicy(
               world.authority, channel.name, dayCount, channel.policyVersion);
       world.awaitResult(device.getNode().applyRetention(channel.name, policy));
+    }
+  }
+
+  /** Lets {@code device} change a roster that it administers, or else apply a policy. */
+  private void writeStatement(Device device) {
+    if (world.channels.stream().anyMatch(channel -> channel.administrator == device)) {
+      changeRoster(world.drawElement(world.devices, other -> other != device));
+    } else if (world.features.contains(Feature.RETENTION)) {
+      signPolicy(device);
     }
   }
 
