@@ -45,6 +45,11 @@ public interface ChannelLog {
   /** Returns the heads of one feed, in the order in which this log began their branches. */
   List<FeedPosition> getHeads(MemberId author);
 
+  /** Returns the held ends of branches that have left the vector, below a pruned floor. */
+  default List<FeedPosition> getSupersededHeads() {
+    return List.of();
+  }
+
   /** Summarizes {@link #getHeads(long, long)} by {@link FeedPosition#getFingerprint}. */
   SetSummary summarizeHeads(long fromAuthor, long toAuthor);
 

@@ -1,7 +1,6 @@
 package io.balticrelay.protocol.replication;
 
 import io.balticrelay.protocol.channel.NodeContext;
-import io.balticrelay.protocol.channel.Statement;
 import io.balticrelay.protocol.channel.StatementSet;
 import io.balticrelay.protocol.context.StoredValue;
 import io.balticrelay.protocol.identity.ChannelId;
@@ -11,9 +10,8 @@ import io.balticrelay.protocol.message.FeedPosition;
 import io.balticrelay.protocol.overlay.ArchiveVersion;
 import io.balticrelay.protocol.port.ChannelLog;
 import io.balticrelay.protocol.retention.RetentionPolicy;
-import io.balticrelay.protocol.wire.WireReader;
+import io.balticrelay.protocol.retention.RetentionRule;
 import io.balticrelay.protocol.wire.WireWriter;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -70,45 +68,29 @@ final class ArchiveVersions {
 
   /** Under a policy, expired messages count as held, since devices prune at different times. */
   private long countMessages(ChannelId channel, ChannelLog log) {
-    List<RetentionPolicy> policies = new ArrayList<>();
+    List<RetentionRule> rules = new ArrayList<>();
     context.tryStoreOperation(
-        () -> {
-          RetentionPolicy policy = RetentionPolicy.findPolicy(new StatementSet(channel, context));
-          if (policy != null && policy.dayCount() > 0) {
-            policies.add(policy);
-          }
-        });
-    if (policies.isEmpty()) {
+        () -> rules.add(RetentionRule.readRule(context, log, new StatementSet(channel, context))));
+    RetentionPolicy policy = rules.isEmpty() ? null : rules.get(0).current();
+    if (policy == null || policy.dayCount() == 0) {
       return log.getMessageCount();
     }
-    long maxExpiredClock = findMaxExpiredClock(log, policies.get(0));
     List<FeedPosition> ends = new ArrayList<>(log.getHeads());
     ends.addAll(log.getFloorEnds().getItems(0, -1));
     long messageCount = 0;
     for (FeedPosition end : ends) {
       messageCount += end.sequence();
       for (FeedFloor floor : log.getFloors(end.author())) {
-        boolean isExpired = floor.isPruned() && floor.clock() <= maxExpiredClock;
+        boolean isExpired = floor.isPruned() && !rules.get(0).isRetained(floor.clock());
         if (!isExpired && !log.contains(floor.getPosition())) {
           messageCount -= floor.sequence();
         }
       }
     }
+    for (FeedPosition head : rules.get(0).listRetainedHeads(log)) {
+      messageCount += head.sequence();
+    }
     return Math.max(0, messageCount);
-  }
-
-  /** Every pruned message has expired, unless a policy shorter than {@code policy} has applied. */
-  private long findMaxExpiredClock(ChannelLog log, RetentionPolicy policy) {
-    byte[] proof = log.getRetentionProof();
-    RetentionPolicy shortest =
-        proof.length == 0
-            ? null
-            : RetentionPolicy.fromStatement(
-                WireReader.decodeValue(ByteBuffer.wrap(proof), Statement::readFrom));
-    return shortest != null && shortest.dayCount() >= policy.dayCount()
-        ? Long.MAX_VALUE
-        : context.getNetworkClock().correctTimestamp(context.getWallTimeMillis())
-            - policy.getPeriodMillis();
   }
 
   void removeChannel(ChannelId channel) {

@@ -44,6 +44,10 @@ public final class Releases {
         });
   }
 
+  static boolean isRelease(Statement statement) {
+    return statement.kind().equals(KIND);
+  }
+
   public Set<MemberId> getAuthors() {
     return survivingSequences.keySet();
   }

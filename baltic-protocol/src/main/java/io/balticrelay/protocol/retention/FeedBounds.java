@@ -357,8 +357,7 @@ public final class FeedBounds {
     MemberId witness = getSoleWitness(floor);
     boolean isNewWitness = witness != null && !witness.equals(peer);
     if (isPruned(floor)) {
-      return !channel.isCache()
-          && (isNewWitness || (proof.isPeriodExtended() && !proof.hasEnded(floor.clock())));
+      return !channel.isCache() && (isNewWitness || proof.isRetained(floor.clock()));
     }
     return mayBeRequired(floor)
         || (channel.getRole() == Channel.Role.FOLLOWER
@@ -605,7 +604,7 @@ public final class FeedBounds {
    * after a read error.
    */
   public boolean hasPrunedRetainedMessage(FeedPosition position, long sequence) {
-    if (!proof.isPeriodExtended()) {
+    if (!channel.hasRetentionPolicy()) {
       return false;
     }
     try {
@@ -620,7 +619,7 @@ public final class FeedBounds {
                   floor.sequence() > sequence
                       && isPruned(floor)
                       && !log.contains(floor.getPosition())
-                      && !proof.hasEnded(floor.clock()));
+                      && proof.isRetained(floor.clock()));
     } catch (StoreException e) {
       return true;
     }

@@ -150,7 +150,8 @@ final class FloorSelector {
 
   /**
    * Returns the second highest of {@code votes}, or the only one. A holder's lower vote takes
-   * precedence over floors that an earlier policy has caused.
+   * precedence over floors that an earlier policy has caused. A cache's budget causes such floors
+   * too.
    */
   private FloorPoll.Vote selectVote(List<FloorPoll.Vote> votes) {
     FloorPoll.Vote chosen = votes.get(Math.min(1, votes.size() - 1));
@@ -160,8 +161,8 @@ final class FloorSelector {
           && floor.isPruned()
           && vote.isHeld()
           && vote.getSequence() < floor.sequence()
-          && proof.isPeriodExtended()
-          && !proof.hasEnded(floor.clock())) {
+          && (!channel.isCache() || proof.isPeriodExtended())
+          && proof.isRetained(floor.clock())) {
         chosen = vote;
       }
     }
@@ -340,8 +341,11 @@ final class FloorSelector {
   private boolean isShownEnded(FeedFloor floor, FloorPoll.Vote vote) {
     boolean isConfirmed = bounds.getSoleWitness(floor) == null;
     return vote.isHeld()
-        && (isConfirmed || (vote.clock() > 0 && context.getNetworkClock().isSettled()))
-        && ((isConfirmed && !proof.isPeriodExtended()) || proof.hasEnded(vote.clock()));
+        && !proof.isRetained(vote.clock())
+        && (isConfirmed
+            || (vote.clock() > 0
+                && context.getNetworkClock().isSettled()
+                && proof.hasEnded(vote.clock())));
   }
 
   /** A floor within the log's length is needed only for another branch, or for older history. */

@@ -25,6 +25,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -185,6 +186,14 @@ final class FakeLog implements ChannelLog {
   @Override
   public List<FeedPosition> getHeads(MemberId author) {
     return List.copyOf(heads.getOrDefault(author, List.of()));
+  }
+
+  @Override
+  public List<FeedPosition> getSupersededHeads() {
+    Set<FeedPosition> ends = new LinkedHashSet<>(messages.keySet());
+    messages.values().forEach(message -> ends.remove(message.previous));
+    getHeads().forEach(ends::remove);
+    return List.copyOf(ends);
   }
 
   @Override

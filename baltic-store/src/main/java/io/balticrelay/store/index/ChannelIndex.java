@@ -52,6 +52,7 @@ public final class ChannelIndex {
 
   private final HeadIndex heads = new HeadIndex();
   private final HeadIndex floorEnds = new HeadIndex();
+  private final HeadIndex supersededHeads = new HeadIndex();
   private final Set<MemberId> openFloorAuthors = new TreeSet<>();
   private final Set<MemberId> hiddenAuthors = new TreeSet<>();
 
@@ -109,6 +110,10 @@ public final class ChannelIndex {
 
   public HeadIndex getHeads() {
     return heads;
+  }
+
+  public HeadIndex getSupersededHeads() {
+    return supersededHeads;
   }
 
   public HeadIndex getFloorEnds() {
@@ -656,6 +661,7 @@ public final class ChannelIndex {
     }
     long author = feed.getAuthor().value();
     floorEnds.getItems(author, author).forEach(floorEnds::removeItem);
+    supersededHeads.getItems(author, author).forEach(supersededHeads::removeItem);
     openFloorAuthors.remove(feed.getAuthor());
     headlessAuthors.remove(feed.getAuthor());
     damagedFeedLengths.remove(feed.getAuthor());
@@ -676,6 +682,17 @@ public final class ChannelIndex {
     return hash;
   }
 
+  /** Omits a branch with a lost message. That log is damaged, and so is not handed over. */
+  private void addSupersededHead(Feed feed, Branch branch) {
+    long author = feed.getAuthor().value();
+    FeedPosition head =
+        new FeedPosition(feed.getAuthor(), branch.getLastSequence(), branch.getLastHash());
+    if (branch.getLastIntactSequence() == head.sequence()
+        && !supersededHeads.getItems(author, author).contains(head)) {
+      supersededHeads.addItem(head);
+    }
+  }
+
   /** Reads from the disk only for a head below a lost message. */
   private void addToVector(Feed feed) throws IOException {
     mayHaveForks |= feed.getBranches().size() > 1;
@@ -683,6 +700,10 @@ public final class ChannelIndex {
     long maxHeadSequence = 0;
     for (Branch branch : feed.findHeadBranches()) {
       long sequence = branch.getLastIntactSequence();
+      if (branch.isSuperseded()) {
+        addSupersededHead(feed, branch);
+        continue;
+      }
       Hash hash =
           sequence == branch.getLastSequence() ? branch.getLastHash() : readHeadHash(feed, branch);
       FeedPosition head = hash == null ? null : new FeedPosition(feed.getAuthor(), sequence, hash);

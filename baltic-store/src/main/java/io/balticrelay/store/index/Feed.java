@@ -246,7 +246,10 @@ public final class Feed {
     return count;
   }
 
-  /** Returns the branches whose last available message is in the vector. */
+  /**
+   * Returns the branches whose last available message has no successor. It is in the vector unless
+   * the branch is superseded.
+   */
   List<Branch> findHeadBranches() {
     BitSet continuedBranches = new BitSet(0);
     for (Branch branch : branches) {
@@ -260,7 +263,6 @@ public final class Feed {
     List<Branch> heads = new ArrayList<>(1);
     for (Branch branch : branches) {
       if (branch.isAvailable(branch.getLastIntactSequence())
-          && !branch.isSuperseded()
           && !continuedBranches.get(branch.getIndex())) {
         heads.add(branch);
       }

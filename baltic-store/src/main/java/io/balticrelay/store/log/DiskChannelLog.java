@@ -140,6 +140,11 @@ public final class DiskChannelLog implements ChannelLog, Syncable, Closeable {
   }
 
   @Override
+  public List<FeedPosition> getSupersededHeads() {
+    return log.getIndex().getSupersededHeads().getItems(0, -1);
+  }
+
+  @Override
   public PrefixIndex<FeedPosition> getFloorEnds() {
     return log.getIndex().getFloorEnds();
   }
