@@ -143,6 +143,7 @@ final class RandomHistory {
   private void runRound(boolean isLast) throws IOException {
     for (int count = 10 + world.random.nextInt(50); count > 0; count--) {
       operations.runStep();
+      RetirementSteps.drawRetirement(world);
     }
     List<Device> onlineDevices = new ArrayList<>(world.devices);
     Collections.shuffle(onlineDevices, world.random);
