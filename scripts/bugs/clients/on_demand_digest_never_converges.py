@@ -1,11 +1,11 @@
 #!/usr/bin/env python3
-"""Phones follow a channel on demand and share a LastWriterWinsMap in it; those without a direct link never get each other's writes.
+"""Phones follow a channel on demand and share a LastWriterWinsMap in it; those without a direct link do not get each other's writes.
 
 Kind: hang
 Trigger: plain use: the priority of docs/android.md's recipe, among laptops that run `baltic node run`. --control uses the priority PAUSED.
 Promise: L6, B7: attachDigest reconciles the state "with the followers of channel that attach the same kind of digest", and "members without a digest relay the
   exchange" (docs/messaging.md). docs/budgets.md excludes backlog, live messages and announcements from an on-demand channel, and does not mention digests.
-Got: attachDigest and announceDigest succeed. After 65 s, two query intervals, only phones with a direct link have each other's keys. The control converges within 1 s.
+Got: attachDigest and announceDigest succeed. After 65 s, two query intervals, 9 to 12 of the 12 pairs lack a key, and 10 to 12 have no direct link. The control converges within 1 s.
 Cause: An on-demand member has no eager peer. DigestExchange sends NOTICE, its only way through a member without a digest, only to eager peers (sendToEagerPeers, case ABSENT),
   and relayFrame forwards it only to eager peers.
 Fix: Let a member with a digest and no eager peer send NOTICE to a lazy peer, and relay it to such members; or refuse a digest in an on-demand channel.
