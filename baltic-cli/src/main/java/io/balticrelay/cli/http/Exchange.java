@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -197,11 +198,17 @@ final class Exchange {
     sendJsonWhenComplete(result.thenApply(ignored -> Map.of()));
   }
 
-  /** Sends the head of a 200 response of unknown length. */
+  /**
+   * Sends the head of a 200 response of unknown length. Without chunks, an orderly close marks a
+   * complete body, so every close before the last part resets the connection instead.
+   */
   void sendStreamHead(String contentType, Map<String, Object> headers) {
     HttpResponse head = Responses.createHead(contentType);
     headers.forEach(head.headers()::set);
     HttpUtil.setTransferEncodingChunked(head, supportsChunks());
+    if (!supportsChunks()) {
+      connection.config().setOption(ChannelOption.SO_LINGER, 0);
+    }
     sendHead(head);
   }
 
@@ -243,6 +250,14 @@ final class Exchange {
     if (message instanceof HttpResponse response) {
       HttpUtil.setKeepAlive(response, isKeepAlive());
     }
-    return connection.writeAndFlush(message).addListener(written -> onFinished.accept(this));
+    return connection
+        .writeAndFlush(message)
+        .addListener(
+            written -> {
+              if (written.isSuccess() && !supportsChunks()) {
+                connection.config().setOption(ChannelOption.SO_LINGER, -1);
+              }
+              onFinished.accept(this);
+            });
   }
 }

@@ -49,6 +49,7 @@ final class RequestBody extends InputStream {
     }
     if (part instanceof LastHttpContent) {
       isComplete = true;
+      connection.config().setAutoRead(true); // For the next request, or the client's close.
       endBody();
     } else if (bufferedBytes > MAX_BUFFERED_BYTES) {
       connection.config().setAutoRead(false);

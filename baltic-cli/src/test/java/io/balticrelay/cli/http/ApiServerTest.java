@@ -3,6 +3,7 @@ package io.balticrelay.cli.http;
 import static io.balticrelay.cli.TestClient.parseJson;
 import static io.balticrelay.cli.TestClient.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.balticrelay.cli.TestClient;
@@ -22,6 +23,7 @@ import java.io.InputStreamReader;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.net.SocketException;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -585,6 +587,24 @@ class ApiServerTest {
                     + "\r\n\r\n"))
         .doesNotContain("chunked")
         .endsWith("\r\n\r\n" + expectedMessage + "\n");
+  }
+
+  @Test
+  void resetsAnIncompleteStreamWithoutChunks() throws IOException {
+    ApiServer otherServer =
+        ApiServer.start(
+            nodes.get(3), new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), TOKEN);
+    String request =
+        "GET /v1/channels/empty/messages?follow=true HTTP/1.0\r\nAuthorization: Bearer "
+            + TOKEN
+            + "\r\n\r\n";
+    try (Socket socket = sendText(otherServer, request)) {
+      assertThat(socket.getInputStream().readNBytes(12)).asString().isEqualTo("HTTP/1.1 200");
+
+      otherServer.close();
+
+      assertThatThrownBy(socket.getInputStream()::readAllBytes).isInstanceOf(SocketException.class);
+    }
   }
 
   @ParameterizedTest

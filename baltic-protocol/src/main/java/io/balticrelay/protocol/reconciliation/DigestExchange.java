@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  * <p>After a change, eager peers get the summary at once and lazy ones with the next heartbeat. A
  * lazy summary that the tree does not make obsolete in time is fetched, and its sender is grafted.
  * One request is open at a time, and its answer uses the bulk lane. A member without a digest
- * relays between those that have one, and so does one whose {@link DigestGate} is closed.
+ * relays between those that have one, and so does one whose {@link DigestGate} is closed. An
+ * on-demand member is outside the tree, and uses one of its links like a tree edge.
  *
  * <p>In a private channel, each body that leaves was sealed by a task of the gate. Queries, their
  * replies and grafts therefore repeat the last pushed summary.
@@ -62,6 +63,10 @@ public final class DigestExchange {
   private final Map<RelayPath, ByteString> awaitedSummaries = new HashMap<>();
 
   private final Set<ChannelPeer> peersWithoutDigest = new HashSet<>();
+
+  /** The peers that have shown a digest while this member had none. */
+  private final Set<ChannelPeer> peersWithDigest = new HashSet<>();
+
   private final DigestGate gate;
   private final SummaryPacer pacer;
   private final Runnable pushTask = this::pushSummary;
@@ -178,6 +183,7 @@ public final class DigestExchange {
     pacer.removePeer(peer);
     queriedPeers.remove(peer);
     peersWithoutDigest.remove(peer);
+    peersWithDigest.remove(peer);
     receivedRequests.keySet().removeIf(route -> route.peer == peer);
     offers.keySet().removeIf(route -> route.peer == peer);
     awaitedSummaries.remove(new RelayPath(peer));
@@ -217,7 +223,7 @@ public final class DigestExchange {
     for (ChannelPeer peer : channel.getPeers()) {
       if (isQueryDue) {
         sendStep(new RelayPath(peer), Step.QUERY, pushedSummary);
-      } else if (!peer.isEager()
+      } else if (!isPushTarget(peer)
           && !peersWithoutDigest.contains(peer)
           && !Objects.equals(pushedSummary, announcedSummary)) {
         sendStep(new RelayPath(peer), Step.LAZY_SUMMARY, pushedSummary);
@@ -249,12 +255,26 @@ public final class DigestExchange {
 
   private void sendToEagerPeers(ByteString summary) {
     for (ChannelPeer peer : channel.getPeers()) {
-      if (peer.isEager() && peersWithoutDigest.contains(peer)) {
+      if (isPushTarget(peer) && peersWithoutDigest.contains(peer)) {
         sendStep(new RelayPath(peer), Step.NOTICE, ByteString.EMPTY);
-      } else if (peer.isEager()) {
+      } else if (isPushTarget(peer)) {
         sendStep(new RelayPath(peer), Step.SUMMARY, summary);
       }
     }
+  }
+
+  private boolean isPushTarget(ChannelPeer peer) {
+    return channel.isOnDemand()
+        ? channel.getPeers().stream()
+            .filter(other -> !other.isOnDemand())
+            .limit(1)
+            .anyMatch(peer::equals)
+        : peer.isEager();
+  }
+
+  /** An on-demand peer without a digest gets no notice. */
+  private boolean isNoticeTarget(ChannelPeer peer) {
+    return peer.isEager() || (peer.isOnDemand() && peersWithDigest.contains(peer));
   }
 
   public void onFrame(ChannelPeer sender, DigestFrame frame) {
@@ -277,7 +297,7 @@ public final class DigestExchange {
       long member = peer.getId().value();
       if (passed.size() <= DigestFrame.MAX_HOP_COUNT
           && !passed.contains(member)
-          && (nextMember == null ? peer.isEager() : nextMember == member)) {
+          && (nextMember == null ? isNoticeTarget(peer) : nextMember == member)) {
         sendFrame(
             peer, new DigestFrame(channel.getId(), frame.step(), frame.body(), passed, remaining));
       }
@@ -289,6 +309,9 @@ public final class DigestExchange {
     if (digest == null) {
       if (step == Step.QUERY || step == Step.REQUEST || step == Step.SUMMARY) {
         sendStep(route, Step.ABSENT, ByteString.EMPTY);
+        if (isDirect) {
+          peersWithDigest.add(route.peer);
+        }
       }
       return;
     }
@@ -314,7 +337,7 @@ public final class DigestExchange {
         if (isDirect) {
           queriedPeers.remove(route.peer);
           peersWithoutDigest.add(route.peer);
-          sendStep(route, Step.NOTICE, route.peer.isEager() ? ByteString.EMPTY : null);
+          sendStep(route, Step.NOTICE, isPushTarget(route.peer) ? ByteString.EMPTY : null);
         }
       }
       case REJECTED -> {

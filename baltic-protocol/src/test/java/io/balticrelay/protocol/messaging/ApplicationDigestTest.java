@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.balticrelay.protocol.broadcast.GraftFrame;
+import io.balticrelay.protocol.channel.FetchPriority;
 import io.balticrelay.protocol.identity.DeviceClass;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.reconciliation.DigestFrame;
 import io.balticrelay.protocol.sync.Digest;
 import io.balticrelay.protocol.sync.LastWriterWinsMap;
+import io.balticrelay.protocol.wire.Frame;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -75,6 +77,34 @@ class ApplicationDigestTest {
     for (int index = 0; index < 20; index++) {
       assertThat(phoneMap.get("large" + index)).isNotNull();
     }
+  }
+
+  @Test
+  void convergesBetweenOnDemandMembersThroughMembersWithoutADigest() {
+    List<FakeDevice> laptops = fleet.addMesh(3);
+    List<FakeDevice> phones = new ArrayList<>();
+    for (FakeDevice laptop : laptops) {
+      FakeDevice phone = fleet.addFollower(DeviceClass.PHONE);
+      phone.service.setPriority(FakeFleet.CHANNEL, FetchPriority.ON_DEMAND);
+      fleet.linkDevices(phone, laptop);
+      phones.add(phone);
+    }
+    LastWriterWinsMap writerMap = attachMap(phones.get(0));
+    LastWriterWinsMap readerMap = attachMap(phones.get(1));
+    fleet.advanceTime(10_000);
+    List<Frame> bystanderFrames = new ArrayList<>();
+    laptops.get(2).findLink(phones.get(2)).filter =
+        frame -> {
+          bystanderFrames.add(frame);
+          return frame;
+        };
+
+    writerMap.put("gate", new byte[] {4});
+    phones.get(0).service.announceDigest(FakeFleet.CHANNEL);
+    fleet.advanceTime(1_000);
+
+    assertThat(readerMap.get("gate")).containsExactly(4);
+    assertThat(bystanderFrames).noneMatch(frame -> frame instanceof DigestFrame);
   }
 
   /** A counter whose summary is padded to {@code summaryBytes}. */
