@@ -8,8 +8,8 @@ Got: The member is in every roster when set-administrator runs, and the command 
     access=removed and does not read the successor's saved post. The control run omits the removal.
 Cause: Since aba3d46d, ChannelRoster.inheritEntry turns each readmission above the copy's version into a removal, even one that
     the administrator signed and spread before it was replaced.
-Fix: A replaced administrator can backdate a readmission, so versions cannot distinguish the two cases. Accept a readmission that
-    another member had before it received the appointment, or else report the removal to the successor.
+Fix: A replaced administrator can backdate a readmission, so nothing distinguishes the two cases. Report awaiting_administrator,
+    until the successor adds the member.
 """
 
 import sys
@@ -17,7 +17,9 @@ import sys
 from access_support import (
     add_devices, connect_nodes, describe_channel, poll_condition, require_promise, run_bug, run_with_authority, wait_until_confirmed,
 )
-from audit_client import create_private_channel, get_roster, post_text, read_texts, set_membership, wait_for_condition, wait_for_count
+from audit_client import (
+    create_private_channel, get_progress, get_roster, post_text, read_texts, set_membership, wait_for_condition, wait_for_count,
+)
 from cluster import require_condition
 from netlab import IS_CONTROL, Lab, start_connected
 
@@ -41,6 +43,11 @@ def run_appointment_removes_readmitted_member(lab: Lab) -> str:
     connect_nodes(lab.nodes)
     post_text(successor, channel, "saved")
     wait_for_count(member, channel, 1)
+    # A replaced administrator could have signed the same statements after the appointment, so the successor decides.
+    if member.id in get_roster(successor, channel)["formerMembers"]:
+        is_reported = poll_condition(lambda: get_progress(member, channel)["access"] == "awaiting_administrator", DELIVERY_TIMEOUT_S)
+        require_promise(is_reported, f"the member has {describe_channel(member, channel)}")
+        set_membership(successor, channel, member, True)
     is_delivered = poll_condition(lambda: read_texts(member, channel) == ["saved"], DELIVERY_TIMEOUT_S)
     summary = f"the member reads {read_texts(member, channel)}, {describe_channel(member, channel)}"
     require_promise(is_delivered, summary)

@@ -8,7 +8,7 @@ Got: The command lists the member under "members kept". It then has access=remov
     The control run omits the revocation.
 Cause: The successor attests its old roster when it gets the revocation. ChannelRoster.inheritEntries then takes the readmission as
     refuted (Attestations.isRefuted), although the successor has never had the removal either.
-Fix: Let the carriers attest too, or report the removal to the successor.
+Fix: Report awaiting_administrator, until the successor adds the member.
 """
 
 import sys
@@ -16,7 +16,9 @@ import sys
 from access_support import (
     add_devices, connect_nodes, describe_channel, poll_condition, require_promise, run_bug, run_with_authority, wait_until_confirmed,
 )
-from audit_client import create_private_channel, get_roster, post_text, read_texts, set_membership, wait_for_condition, wait_for_count
+from audit_client import (
+    create_private_channel, get_progress, get_roster, post_text, read_texts, set_membership, wait_for_condition, wait_for_count,
+)
 from cluster import require_condition
 from netlab import IS_CONTROL, Lab, start_connected
 
@@ -42,6 +44,11 @@ def run_revocation_voids_earlier_readmission(lab: Lab) -> str:
     connect_nodes([contact, successor, member, holder])
     post_text(successor, channel, "saved")
     wait_for_count(member, channel, 1)
+    # A replaced administrator could have signed the same statements after the appointment, so the successor decides.
+    if member.id in get_roster(successor, channel)["formerMembers"]:
+        is_reported = poll_condition(lambda: get_progress(member, channel)["access"] == "awaiting_administrator", DELIVERY_TIMEOUT_S)
+        require_promise(is_reported, f"the member has {describe_channel(member, channel)}")
+        set_membership(successor, channel, member, True)
     is_delivered = poll_condition(lambda: read_texts(member, channel) == ["saved"], DELIVERY_TIMEOUT_S)
     summary = f"the member reads {read_texts(member, channel)}, {describe_channel(member, channel)}"
     require_promise(is_delivered, summary)

@@ -7,8 +7,8 @@ public enum ChannelAccess {
   /** This member lacks a key. Streams may wait until a member that has it has been online. */
   AWAITING_KEY,
   /**
-   * The administrator is revoked, and a member has no proof that it added this device before that.
-   * The device lacks that member's keys until a new administrator lists or adds it.
+   * The addition of this device may follow the revocation or the replacement of the administrator
+   * that has signed it. The device gets no key until a new administrator adds it.
    */
   AWAITING_ADMINISTRATOR,
   /** The administrator has removed this device. It reads only what it could read before. */

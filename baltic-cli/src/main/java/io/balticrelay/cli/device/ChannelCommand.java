@@ -165,17 +165,11 @@ public final class ChannelCommand {
               + target.memberId
               + " is stored, but fewer than three other members have it, so authors may still encrypt for that member; keep this node online, and check with 'baltic sync'");
     }
-    boolean isKeyDisclosed = removal.path("keyDisclosed").asBoolean(true);
     Map<String, Object> result = target.describeArguments();
-    result.put("keyDisclosed", isKeyDisclosed);
+    result.put("keyDisclosed", removal.path("keyDisclosed").asBoolean(true));
     result.put("saved", isSaved);
     json.printResult(
-        "removed member "
-            + target.memberId
-            + (isKeyDisclosed
-                ? "; it may have the key of the earlier posts"
-                : "; no key was sent to it"),
-        result);
+        "removed member " + target.memberId + "; it may have the key of the earlier posts", result);
   }
 
   @Command(

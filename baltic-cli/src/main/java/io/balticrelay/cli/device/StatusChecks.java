@@ -232,7 +232,7 @@ final class StatusChecks {
               Finding.createError(
                   "access",
                   name
-                      + ": the administrator is revoked, and a member cannot confirm this device's addition",
+                      + ": this device's addition may follow the revocation or replacement of its administrator",
                   "Ask the operator to run 'baltic channel set-administrator', and the new administrator to add this device.");
           case "removed" ->
               Finding.createError(

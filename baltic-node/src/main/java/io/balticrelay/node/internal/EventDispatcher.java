@@ -33,8 +33,6 @@ public final class EventDispatcher implements Membership.Listener, Messaging.Lis
   /** Fully constructed before the first event of a channel. */
   private final NodeEngine engine;
 
-  private long linkEventCount;
-
   EventDispatcher(
       MemberId self,
       List<NodeListener> listeners,
@@ -53,11 +51,6 @@ public final class EventDispatcher implements Membership.Listener, Messaging.Lis
     dispatchEvent(listener -> listener.onStateChanged(state));
   }
 
-  /** Returns a number that grows with each new link, before that carries data. */
-  long getLinkEventCount() {
-    return linkEventCount;
-  }
-
   @Override
   public @Nullable Credential findCredential(MemberId member) {
     return StoredCredentials.findCredential(engine.services, member);
@@ -70,7 +63,6 @@ public final class EventDispatcher implements Membership.Listener, Messaging.Lis
 
   @Override
   public void onLinkUp(Membership.LinkStatus link) {
-    linkEventCount++;
     StoredCredentials.storeCredential(engine.services, link.peer());
     dispatchEvent(listener -> listener.onLinkUp(link));
   }

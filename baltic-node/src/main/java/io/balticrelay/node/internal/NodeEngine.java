@@ -353,11 +353,6 @@ public final class NodeEngine implements PrivacyHost {
     events.onPreviewChanged(channel);
   }
 
-  @Override
-  public long getLinkEventCount() {
-    return events.getLinkEventCount();
-  }
-
   private ProtocolNode getProtocol() {
     return protocol;
   }

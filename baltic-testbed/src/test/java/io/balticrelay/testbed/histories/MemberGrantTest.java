@@ -192,24 +192,14 @@ class MemberGrantTest {
   }
 
   @Test
-  void additionThatIsUndoneOfflineReportsNoDisclosure() {
+  void additionThatIsUndoneOfflineGrantsNoKey() {
     saveText(creator, "first");
     creator.setDisconnected(true);
     world.awaitResult(creator.getNode().addChannelMember(channel, phone.credential));
 
-    assertThat(removeMember(phone).isKeyDisclosed()).isFalse();
+    assertThat(removeMember(phone).isKeyDisclosed()).as("the store may be a backup").isTrue();
     creator.setDisconnected(false);
     assertThat(followAndReadTexts(phone)).isEmpty();
-    assertThat(removeMember(phone).isKeyDisclosed()).as("a retry").isFalse();
-    addMember(phone);
-    assertThat(removeMember(phone).isKeyDisclosed()).isTrue();
-  }
-
-  @Test
-  void removalBeforeTheFirstKeyReportsNoDisclosure() {
-    addMember(member);
-
-    assertThat(removeMember(member).isKeyDisclosed()).isFalse();
   }
 
   private MemberRemoval removeMember(Device device) {

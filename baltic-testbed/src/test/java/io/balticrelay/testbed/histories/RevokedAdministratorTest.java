@@ -8,6 +8,7 @@ import io.balticrelay.node.BalticNode;
 import io.balticrelay.node.ChannelAccess;
 import io.balticrelay.protocol.identity.Revocation;
 import java.io.IOException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -131,6 +132,34 @@ class RevokedAdministratorTest extends PrivateChannelFixture {
     assertThat(getAccess(newcomer))
         .isEqualTo(isRevoked ? ChannelAccess.AWAITING_ADMINISTRATOR : ChannelAccess.REMOVED);
     assertThat(readTexts(newcomer)).containsExactly("secret");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void additionInAPartitionWithAMemberEndsWithThePartition(boolean isAttestedByAuthority) {
+    Device partitionedMember = world.devices.get(5);
+    for (Device device : List.of(member, partitionedMember)) {
+      addMember(device);
+      followChannel(device);
+    }
+    member.setDisconnected(true);
+    if (isAttestedByAuthority) {
+      revokeCreator(member);
+    } else {
+      world.awaitResult(member.getNode().applyRevocation(world.authority.revokeDevice(creator.id)));
+    }
+    addMember(newcomer);
+    followChannel(newcomer);
+
+    member.setDisconnected(false);
+    world.runFor(SETTLE_MILLIS);
+    saveText(member, "first");
+    saveText(partitionedMember, "second");
+
+    assertThat(readTexts(newcomer)).isEmpty();
+    assertThat(getAccess(newcomer)).isEqualTo(ChannelAccess.AWAITING_ADMINISTRATOR);
+    assertThat(readTexts(member)).containsExactly("first", "second");
+    assertThat(readTexts(partitionedMember)).containsExactly("first", "second");
   }
 
   /**

@@ -6,6 +6,7 @@ import io.balticrelay.node.internal.roster.ChannelCrypto;
 import io.balticrelay.node.internal.roster.ChannelRoster;
 import io.balticrelay.node.internal.roster.KeyEpoch;
 import io.balticrelay.node.internal.roster.KeyWrapper;
+import io.balticrelay.node.internal.roster.Removal;
 import io.balticrelay.protocol.channel.SharedQuota;
 import io.balticrelay.protocol.channel.Statement;
 import io.balticrelay.protocol.channel.StatementSet;
@@ -68,6 +69,11 @@ final class KeyPublisher {
   /** Takes a {@code body} from {@link ChannelRoster#encodeChange}. */
   void publishMember(MemberId member, long version, ByteString body) {
     addStatement(ChannelRoster.MEMBER_KIND, member.value(), version, body);
+  }
+
+  /** Takes a {@code body} from {@link Removal#encodeBody}. */
+  void publishRemoval(MemberId member, long version, long removalId, ByteString body) {
+    addStatement(Removal.formatKind(removalId), member.value(), version, body);
   }
 
   /**

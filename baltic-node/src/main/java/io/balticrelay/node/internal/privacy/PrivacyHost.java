@@ -12,7 +12,4 @@ public interface PrivacyHost {
 
   /** Reports that more of the preview of {@code channel} may be readable. */
   void onPreviewChanged(ChannelId channel);
-
-  /** Returns a count that increases with each link event. */
-  long getLinkEventCount();
 }

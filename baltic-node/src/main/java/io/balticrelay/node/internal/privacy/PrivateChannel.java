@@ -6,7 +6,6 @@ import io.balticrelay.node.BalticNode;
 import io.balticrelay.node.ChannelAccess;
 import io.balticrelay.node.ChannelMembers;
 import io.balticrelay.node.MemberRemoval;
-import io.balticrelay.node.internal.privacy.OwnRosterChanges.Change;
 import io.balticrelay.node.internal.roster.ChannelCrypto;
 import io.balticrelay.node.internal.roster.ChannelRoster;
 import io.balticrelay.node.internal.roster.KeyEpoch;
@@ -24,7 +23,6 @@ import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.FeedPosition;
 import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.protocol.message.Post;
-import io.balticrelay.protocol.messaging.Messaging.ChannelStatus;
 import io.balticrelay.protocol.port.ChannelLog;
 import io.balticrelay.protocol.port.StoreException;
 import io.balticrelay.protocol.replication.ReplicateRequest;
@@ -73,7 +71,6 @@ public final class PrivateChannel {
   private final PrivateReader reader;
   private final Timer updateTimer;
   private final Timer grantTimer;
-  private final UnsentAdditions unsentAdditions;
 
   private volatile KeyRing keyRing;
 
@@ -100,7 +97,7 @@ public final class PrivateChannel {
     vault = new KeyVault(self, statements, services.store().getChannelState(id), crypto, wrapper);
     grantDelay = new CredentialGrantDelay(services, id, this::invalidateState);
     publisher = new KeyPublisher(id, statements, services.authenticator(), crypto, wrapper);
-    ownChanges = new OwnRosterChanges(services.store().getChannelState(id));
+    ownChanges = new OwnRosterChanges(services, id, publisher, this::refreshRoster);
     uncheckedAdditions =
         new UncheckedAdditions(
             services.store().getChannelState(id),
@@ -125,7 +122,6 @@ public final class PrivateChannel {
     reader = new PrivateReader(services, host, id, crypto, copy, this::getKeyRing);
     updateTimer = new Timer(services.scheduler(), () -> runIfOpen(this::applyChanges));
     grantTimer = new Timer(services.scheduler(), () -> runIfOpen(this::grantAllHeads));
-    unsentAdditions = new UnsentAdditions(services, host);
     statements.addListener(
         statement -> {
           if (statement.isPrivate()) {
@@ -178,9 +174,6 @@ public final class PrivateChannel {
       completeFirstRoster();
     }
     reader.setCaughtUp(isCaughtUp);
-    if (ownChanges.hasStoredRemovals()) {
-      updateTimer.scheduleWithin(0);
-    }
     host.onStreamChanged(id);
   }
 
@@ -212,11 +205,6 @@ public final class PrivateChannel {
     publishChanges();
     if (keyRing.getRoster().getAdministrator().equals(self)) {
       recordUncopiedRemovals();
-    }
-    if (ownChanges.hasStoredRemovals() && isComparedWithPeer()) {
-      ownChanges.deleteStoredRemovals();
-    } else if (ownChanges.hasStoredRemovals()) {
-      updateTimer.scheduleWithin(RETRY_DELAY_MILLIS);
     }
     if (services.followedChannels().findName(id) == null) {
       // Peers leave an archive as soon as they have compared it.
@@ -262,6 +250,11 @@ public final class PrivateChannel {
     }
   }
 
+  private ChannelRoster refreshRoster() {
+    refreshKeyRing();
+    return keyRing.getRoster();
+  }
+
   /** Must succeed before anything is encrypted or granted. */
   private void publishChanges() {
     if (!hasUnpublishedChanges) {
@@ -276,9 +269,8 @@ public final class PrivateChannel {
       hasLoadedRosterFile = true;
     }
     publisher.publishPublicKey();
-    refreshKeyRing();
-    repeatReplacedChanges();
-    publisher.withdrawCredentialGrants(keyRing.getRoster());
+    ownChanges.repeatReplacedChanges();
+    publisher.withdrawCredentialGrants(refreshRoster());
     copy.updateFile(vault.getSealedKeys());
     boolean areKeysStored = tryTask(vault::storeKeys);
     publishMissingCredentials();
@@ -401,18 +393,14 @@ public final class PrivateChannel {
     }
     // Written first, so that no crash leaves the addition without it.
     publisher.publishCredential(credential);
-    unsentAdditions.recordAddition(member, keyRing.getRoster().isListed(member));
     signChange(member, true);
   }
 
   public MemberRemoval removeMember(MemberId member) {
     checkChange(member, false);
     signChange(member, false);
-    ChannelRoster roster = keyRing.getRoster();
-    // A third member may have declared and granted a key that has not arrived here.
-    boolean mayHaveKey =
-        keyRing.hasAnyEpoch() || roster.getMembers().size() + roster.getFormerMembers().size() > 2;
-    return new MemberRemoval(!unsentAdditions.recordRemoval(member) && mayHaveKey);
+    // This store may be a backup, and every peer stale, so nothing rules out an earlier grant.
+    return new MemberRemoval(true);
   }
 
   private void checkChange(MemberId member, boolean isMember) {
@@ -436,41 +424,18 @@ public final class PrivateChannel {
 
   /** Signs an addition or a removal, without the checks and the credential of its callers. */
   public void signChange(MemberId member, boolean isMember) {
-    ChannelRoster roster = keyRing.getRoster();
-    long version = roster.computeNextVersion(services.scheduler().getWallTimeMillis());
-    ownChanges.removeChange(member);
-    if (isMember && !roster.isMember(member)) {
+    if (isMember && !refreshRoster().isMember(member)) {
       uncheckedAdditions.addMember(member);
     }
-    Change change = new Change(roster.getTerm(), isMember ? null : services.random().nextLong());
-    publisher.publishMember(
-        member, version, roster.encodeChange(member, version, change.removalId()));
-    ownChanges.recordChange(member, change, isComparedWithPeer());
+    if (isMember) {
+      ownChanges.signAddition(member);
+    } else {
+      ownChanges.signRemoval(member);
+    }
     publishChanges();
     if (keyRing.getRoster().isMember(member) != isMember) {
       throw new IllegalStateException(
-          "the roster has refused version " + version + "; appoint another administrator");
-    }
-  }
-
-  private boolean isComparedWithPeer() {
-    ChannelStatus status = services.getProtocol().getMessaging().getChannelStatus(id);
-    return status.isCaughtUp() && !(status.eagerPeers().isEmpty() && status.lazyPeers().isEmpty());
-  }
-
-  /** Signs each own change again that a statement from before a restore has replaced. */
-  private void repeatReplacedChanges() {
-    for (Map.Entry<MemberId, Change> replaced :
-        ownChanges.findReplacedChanges(keyRing.getRoster()).entrySet()) {
-      ChannelRoster roster = keyRing.getRoster();
-      MemberId member = replaced.getKey();
-      Long removalId = replaced.getValue().removalId();
-      if (removalId != null
-          || (roster.hasCapacityFor(member) && !services.revocations().isRevoked(member))) {
-        long version = roster.computeNextVersion(services.scheduler().getWallTimeMillis());
-        publisher.publishMember(member, version, roster.encodeChange(member, version, removalId));
-        refreshKeyRing();
-      }
+          "the roster has refused the change of " + member + "; appoint another administrator");
     }
   }
 
@@ -526,7 +491,8 @@ public final class PrivateChannel {
             case REVOKED -> "it is revoked";
             case REMOVED -> "the administrator has removed it";
             case AWAITING_ADMINISTRATOR ->
-                "its addition is by a revoked administrator, and a new one must confirm it";
+                "its addition is by a replaced or revoked administrator, and a new one must"
+                    + " confirm it";
             case NO_ROSTER -> "no roster has arrived; check the name and the connection";
             default -> "it has not been added, or its addition has not arrived yet";
           };

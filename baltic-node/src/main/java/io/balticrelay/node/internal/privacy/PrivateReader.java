@@ -297,8 +297,7 @@ public final class PrivateReader {
     ChannelRoster roster = keyRingSupplier.get().getRoster();
     if (services.revocations().isRevoked(self)) {
       return ChannelAccess.REVOKED;
-    } else if (roster.isOwnAdditionDisputed()
-        && (!roster.isMember(self) || countMissingKeys() > 0)) {
+    } else if (roster.isOwnAdditionDisputed()) {
       return ChannelAccess.AWAITING_ADMINISTRATOR;
     } else if (roster.isMember(self)) {
       return countMissingKeys() > 0 ? ChannelAccess.AWAITING_KEY : ChannelAccess.READABLE;

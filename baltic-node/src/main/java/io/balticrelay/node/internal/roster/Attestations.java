@@ -6,10 +6,8 @@ import io.balticrelay.protocol.channel.StatementSet;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.identity.Revocation;
 import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -130,112 +128,44 @@ public final class Attestations {
         .anyMatch(roster -> omittingRosters.stream().noneMatch(other -> other.mayPrecede(roster)));
   }
 
-  /**
-   * Returns whether {@code signer} has attested, and no chain leads from it to {@code member}. The
-   * other parameters are those of {@link #findAttestedMembers}.
-   */
-  boolean isOmittedBy(
-      MemberId signer,
-      MemberId member,
-      Set<MemberId> inheritedMembers,
-      Map<MemberId, Long> minVersions) {
-    return rostersBySigner.containsKey(signer)
-        && !hasAttested(signer, member, minVersions.getOrDefault(member, 0L))
-        && !followChains(Set.of(signer), inheritedMembers, minVersions).contains(member);
-  }
-
   private boolean hasAttested(MemberId signer, MemberId member, long minVersion) {
     AttestedRoster roster = rostersBySigner.get(signer);
     return roster != null && roster.hasAddition(member, minVersion);
   }
 
-  private Map<MemberId, Long> getVersions(MemberId signer) {
-    AttestedRoster roster = rostersBySigner.get(signer);
-    return roster == null ? Map.of() : roster.versions();
-  }
-
   /**
-   * Returns the members to which a chain of attestations leads from {@code self}. It omits {@code
-   * self} if other members have attested, and all of them refuse it.
+   * Returns the members' rosters that void each addition which they omit.
    *
-   * @param inheritedMembers those that the authority lists, and that need no member's attestation
-   * @param minVersions for each other member, the version at which it was last readmitted, or 0
-   * @param firstRoster the own statement of {@link #FIRST_ROSTER_KIND}, which limits the result of
-   *     a device without an attestation
+   * @param members those that the administrator has not removed
+   * @param firstRoster the own statement of {@link #FIRST_ROSTER_KIND}. It may be incomplete, so it
+   *     counts only until one of its members has attested.
    */
-  Set<MemberId> findAttestedMembers(
-      MemberId self,
-      Set<MemberId> inheritedMembers,
-      Map<MemberId, Long> minVersions,
+  List<AttestedRoster> selectRosters(
+      Set<MemberId> members,
+      List<AttestedRoster> authorityRosters,
       @Nullable Statement firstRoster) {
-    Set<MemberId> witnesses = new HashSet<>(rostersBySigner.keySet());
-    witnesses.removeIf(
-        signer ->
-            signer.equals(self)
-                || !(inheritedMembers.contains(signer) || minVersions.containsKey(signer)));
-    if (rostersBySigner.containsKey(self)) {
-      Set<MemberId> members = followChains(Set.of(self), inheritedMembers, minVersions);
-      long minVersion = minVersions.getOrDefault(self, 0L);
-      if (!Collections.disjoint(witnesses, members)
-          && witnesses.stream().noneMatch(witness -> hasAttested(witness, self, minVersion))) {
-        members.remove(self);
-      }
-      return members;
+    List<AttestedRoster> rosters = new ArrayList<>();
+    Set<MemberId> signers = new HashSet<>();
+    rostersBySigner.forEach(
+        (signer, roster) -> {
+          if (members.contains(signer) || !isRemovalWitnessed(signer, members, authorityRosters)) {
+            rosters.add(roster);
+            signers.add(signer);
+          }
+        });
+    if (firstRoster != null && Collections.disjoint(parseBody(firstRoster).keySet(), signers)) {
+      rosters.add(parseRoster(firstRoster.body()));
     }
-    Set<MemberId> members = findCommonMembers(self, witnesses, inheritedMembers, minVersions);
-    if (firstRoster != null) {
-      Map<MemberId, Long> firstVersions = parseBody(firstRoster);
-      firstVersions
-          .entrySet()
-          .removeIf(
-              entry -> entry.getValue() < minVersions.getOrDefault(entry.getKey(), Long.MAX_VALUE));
-      members.retainAll(followChains(firstVersions.keySet(), inheritedMembers, minVersions));
-    }
-    return members;
+    return rosters;
   }
 
-  /**
-   * Returns the members on which all chains agree, and prefers the chains that include {@code
-   * self}.
-   *
-   * @param witnesses the signers that the administrator has not removed
-   */
-  private Set<MemberId> findCommonMembers(
-      MemberId self,
-      Set<MemberId> witnesses,
-      Set<MemberId> inheritedMembers,
-      Map<MemberId, Long> minVersions) {
-    List<Set<MemberId>> candidates = new ArrayList<>();
-    for (MemberId signer : rostersBySigner.keySet()) {
-      if (witnesses.contains(signer)
-          || witnesses.stream().filter(witness -> !hasAttested(witness, signer, 0)).count()
-              < MIN_REMOVAL_WITNESS_COUNT) {
-        candidates.add(followChains(Set.of(signer), inheritedMembers, minVersions));
-      }
-    }
-    if (candidates.stream().anyMatch(members -> members.contains(self))) {
-      candidates.removeIf(members -> !members.contains(self));
-    }
-    Set<MemberId> commonMembers = new HashSet<>(minVersions.keySet());
-    candidates.forEach(commonMembers::retainAll);
-    return commonMembers;
-  }
-
-  private Set<MemberId> followChains(
-      Set<MemberId> roots, Set<MemberId> inheritedMembers, Map<MemberId, Long> minVersions) {
-    Set<MemberId> members = new HashSet<>(inheritedMembers);
-    members.addAll(roots);
-    Deque<MemberId> pendingSigners = new ArrayDeque<>(members);
-    while (!pendingSigners.isEmpty()) {
-      getVersions(pendingSigners.remove())
-          .forEach(
-              (member, version) -> {
-                Long minVersion = minVersions.get(member);
-                if (minVersion != null && version >= minVersion && members.add(member)) {
-                  pendingSigners.add(member);
-                }
-              });
-    }
-    return members;
+  /** Returns whether the removal of {@code signer} is attested to precede the revocation. */
+  private boolean isRemovalWitnessed(
+      MemberId signer, Set<MemberId> members, List<AttestedRoster> authorityRosters) {
+    return authorityRosters.stream().noneMatch(roster -> roster.hasAddition(signer, 0))
+        && rostersBySigner.keySet().stream()
+                .filter(witness -> members.contains(witness) && !hasAttested(witness, signer, 0))
+                .count()
+            >= MIN_REMOVAL_WITNESS_COUNT;
   }
 }

@@ -9,12 +9,15 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  * roster may be stale, and an earlier administrator's key may be stolen, so earlier statements
  * count only to reduce access: a listed device stays listed, and only an addition ends a removal. A
  * revoked administrator's additions count only with {@link Attestations}.
+ *
+ * <p>Within a term, a {@link Removal} holds until an addition names its id, whatever the versions.
  */
 public final class ChannelRoster {
   public static final int MAX_MEMBER_COUNT = 128;
@@ -58,6 +63,13 @@ public final class ChannelRoster {
   private final SortedMap<MemberId, Entry> entries = new TreeMap<>();
   private final List<Statement> statements = new ArrayList<>();
   private final SortedMap<MemberId, ByteString> publicKeys = new TreeMap<>();
+  private final Map<RemovalGraph.Key, Statement> changesByKey = new HashMap<>();
+  private final Map<RemovalGraph.Key, RemovalGraph> removalGraphs;
+  private final Set<MemberId> overriddenAdditions = new TreeSet<>();
+
+  /** The members whose addition may follow the revocation or the replacement of its signer. */
+  private final Set<MemberId> disputedMembers = new HashSet<>();
+
   private final MemberId administrator;
   private final long term;
   private final long version;
@@ -103,12 +115,15 @@ public final class ChannelRoster {
         Comparator.comparingLong(Statement::version).thenComparingLong(Statement::key));
     statements.addAll(appointments);
     Map<MemberId, Long> termsByAdministrator = new HashMap<>(Map.of(creator, 0L));
+    Map<MemberId, Long> firstTerms = new HashMap<>(termsByAdministrator);
     Map<MemberId, Entry> earlierEntries = new HashMap<>(Map.of(creator, new Entry(0, 0, true)));
     Set<MemberId> copiedMembers = Set.of();
     long copiedVersion = Long.MAX_VALUE;
+    NavigableMap<Long, Long> copiedVersionsByTerm = new TreeMap<>();
     for (Statement appointment : appointments) {
       MemberId appointee = new MemberId(appointment.key());
       termsByAdministrator.put(appointee, appointment.version());
+      firstTerms.putIfAbsent(appointee, appointment.version());
       earlierEntries.put(appointee, new Entry(appointment.version(), appointment.version(), true));
       copiedMembers = new HashSet<>();
       ByteBuffer body = appointment.body().asReadOnlyByteBuffer();
@@ -120,6 +135,7 @@ public final class ChannelRoster {
         }
       }
       copiedVersion = body.remaining() == Long.BYTES ? body.getLong() : Long.MAX_VALUE;
+      copiedVersionsByTerm.put(appointment.version(), copiedVersion);
     }
     Statement latest = appointments.isEmpty() ? null : appointments.get(appointments.size() - 1);
     administrator = latest == null ? creator : new MemberId(latest.key());
@@ -132,23 +148,45 @@ public final class ChannelRoster {
     for (Statement change : changes) {
       statements.add(change);
       MemberId member = new MemberId(change.key());
-      Entry entry =
-          parseChange(
-              change, Objects.requireNonNull(termsByAdministrator.get(change.getSignerId())));
-      boolean isInPresentTerm =
-          administrator.equals(change.getSignerId())
-              && entry.signerTerm == term
-              && change.version() > term
-              && change.version() - term <= MAX_VERSIONS_PER_TERM;
+      MemberId signer = Objects.requireNonNull(change.getSignerId());
+      changesByKey.put(new RemovalGraph.Key(signer, member), change);
+      Entry entry = parseChange(change, Objects.requireNonNull(termsByAdministrator.get(signer)));
+      boolean isInPresentTerm = isInPresentTerm(signer, entry);
       (isInPresentTerm ? entries : earlierEntries).merge(member, entry, Entry::selectLater);
       highestVersions.merge(member, change.version(), Math::max);
       if (isInPresentTerm || change.version() <= getMaxClockVersion()) {
         latestVersion = Math.max(latestVersion, change.version());
       }
     }
+    removalGraphs = RemovalGraph.readGraphs(source, termsByAdministrator.keySet());
+    Map<MemberId, Entry> signedEarlierEntries = new HashMap<>(earlierEntries);
+    for (Map.Entry<RemovalGraph.Key, RemovalGraph> graph : removalGraphs.entrySet()) {
+      MemberId signer = graph.getKey().signer();
+      MemberId member = graph.getKey().member();
+      long signerTerm = Objects.requireNonNull(termsByAdministrator.get(signer));
+      long firstTerm = Objects.requireNonNull(firstTerms.get(signer));
+      Set<Long> namedIds = graph.getValue().findNamedIds(getRemovalIds(graph.getKey()));
+      for (Removal removal : graph.getValue().getRemovals()) {
+        long removalTerm = Math.max(firstTerm, Math.min(removal.term(), signerTerm));
+        Entry entry = new Entry(removalTerm, removal.getVersion(), false);
+        boolean isNamed = namedIds.contains(removal.id());
+        if (isInPresentTerm(signer, entry)) {
+          applyPresentRemoval(member, entry, isNamed);
+          latestVersion = Math.max(latestVersion, entry.version);
+        } else {
+          Entry change = signedEarlierEntries.get(member);
+          applyEarlierRemoval(member, entry, isNamed, change, earlierEntries, copiedVersionsByTerm);
+        }
+        if (!isNamed) {
+          statements.add(removal.statement());
+        }
+      }
+    }
     highestVersions.keySet().removeAll(entries.keySet());
     Set<MemberId> changedMembers = Set.copyOf(entries.keySet());
     earlierEntries.keySet().removeAll(changedMembers);
+    disputedMembers.removeAll(changedMembers);
+    disputedMembers.retainAll(copiedMembers);
     List<Statement> attestations = source.getStatements(Attestations.KIND);
     attestations.removeIf(
         statement -> {
@@ -159,19 +197,21 @@ public final class ChannelRoster {
     applyEpochExclusions(source, highestVersions, copiedVersion);
     entries.put(administrator, new Entry(term, term, true));
     version = latestVersion;
-    highestSignedVersion = changes.stream().mapToLong(Statement::version).reduce(term, Math::max);
+    highestSignedVersion =
+        changes.stream().mapToLong(Statement::version).reduce(version, Math::max);
     entries.replaceAll(
         (member, entry) ->
             isRevoked.test(member) ? new Entry(term, KeyEpoch.Scope.REVOKED, false) : entry);
     signedMemberVersions = getMemberVersions();
-    isOwnAdditionDisputed =
-        isRevoked.test(administrator)
-            && omitUnattestedMembers(
-                self,
-                changedMembers,
-                AuthorityStatements.findRosters(source, administrator),
-                attestations,
-                Attestations.findStatement(source, Attestations.FIRST_ROSTER_KIND, self, term));
+    if (isRevoked.test(administrator)) {
+      omitUnattestedMembers(
+          changedMembers,
+          copiedMembers,
+          AuthorityStatements.findRosters(source, administrator),
+          attestations,
+          Attestations.findStatement(source, Attestations.FIRST_ROSTER_KIND, self, term));
+    }
+    isOwnAdditionDisputed = disputedMembers.contains(self) && !isMember(self);
     for (Statement publicKey : source.getStatements(PUBLIC_KEY_KIND)) {
       MemberId signer = publicKey.getSignerId();
       if (signer != null && isMember(signer) && publicKey.key() == 0) {
@@ -181,27 +221,91 @@ public final class ChannelRoster {
     }
   }
 
+  private boolean isInPresentTerm(MemberId signer, Entry entry) {
+    return administrator.equals(signer)
+        && entry.signerTerm == term
+        && entry.version > term
+        && entry.version - term <= MAX_VERSIONS_PER_TERM;
+  }
+
+  /** Takes whether the administrator's last change of {@code member} names {@code removal}. */
+  private void applyPresentRemoval(MemberId member, Entry removal, boolean isNamed) {
+    Entry change = entries.getOrDefault(member, removal);
+    if (change.isMember && isNamed) {
+      // A forged addition may omit the readmission's version.
+      long readmissionVersion = Math.max(change.readmissionVersion, removal.version + 1);
+      entries.put(member, new Entry(term, change.version, true, readmissionVersion));
+      return;
+    } else if (change.isMember && change.version >= removal.version) {
+      overriddenAdditions.add(member);
+    }
+    // A member that has only the addition grants each key whose exclusion has a lower version.
+    entries.put(member, new Entry(term, Math.max(change.version, removal.version), false));
+  }
+
+  /**
+   * Applies a {@code removal} of an earlier term to {@code earlierEntries}, unless {@code change}
+   * has ended it before the appointment that followed. Only that appointment's copy can show this.
+   *
+   * @param isNamed whether the last change by the removal's signer names it
+   * @param change the latest change of {@code member} in the earlier terms
+   */
+  private void applyEarlierRemoval(
+      MemberId member,
+      Entry removal,
+      boolean isNamed,
+      @Nullable Entry change,
+      Map<MemberId, Entry> earlierEntries,
+      NavigableMap<Long, Long> copiedVersionsByTerm) {
+    long excludedVersion = removal.version;
+    if (change != null && change.isMember) {
+      long changeTerm = Math.min(change.signerTerm, change.version);
+      boolean isInLaterTerm = changeTerm > removal.signerTerm;
+      if (isInLaterTerm || isNamed) {
+        Map.Entry<Long, Long> copy = copiedVersionsByTerm.higherEntry(changeTerm);
+        long requiredVersion =
+            Math.max(change.readmissionVersion, isInLaterTerm ? 0 : removal.version);
+        if (copy == null || requiredVersion <= copy.getValue()) {
+          return;
+        }
+        disputedMembers.add(member);
+      }
+      excludedVersion = Math.max(excludedVersion, change.version);
+    } else if (change != null) {
+      return;
+    }
+    earlierEntries.merge(
+        member,
+        new Entry(removal.signerTerm, excludedVersion, false),
+        (known, added) -> known.isMember || added.version > known.version ? added : known);
+  }
+
   /**
    * Returns the body of the administrator's next change: 1 for an addition or 0; the term, so that
    * no reappointment revives it; the ids of its latest removals of {@code member}; and an
    * addition's {@link Entry#readmissionVersion}, unless that is 0.
    *
-   * @param removalId a random id if this is a removal, and null for an addition
+   * @param removalId a random id if this is a new removal, and otherwise null
    */
-  public ByteString encodeChange(MemberId member, long changeVersion, @Nullable Long removalId) {
-    List<Long> removalIds = getRemovalIds(member);
+  public ByteString encodeChange(
+      MemberId member, long changeVersion, boolean isMember, @Nullable Long removalId) {
+    // The heads come last, so that the limit on the count drops only their predecessors.
+    Set<Long> headIds = findHeadRemovalIds(member);
+    List<Long> removalIds = new ArrayList<>(new LinkedHashSet<>(getRemovalIds(member)));
+    removalIds.removeAll(headIds);
+    removalIds.addAll(headIds);
     if (removalId != null) {
       removalIds.add(removalId);
     }
     int count = Math.min(removalIds.size(), MAX_REMOVAL_ID_COUNT);
     Entry previous = entries.get(member);
     long readmissionVersion = 0;
-    if (removalId == null && previous != null) {
+    if (isMember && previous != null) {
       readmissionVersion = previous.isMember ? previous.readmissionVersion : changeVersion;
     }
     int suffixBytes = readmissionVersion == 0 ? 0 : READMISSION_BYTES;
     ByteBuffer body = ByteBuffer.allocate(CHANGE_HEADER_BYTES + count * Long.BYTES + suffixBytes);
-    body.put((byte) (removalId == null ? 1 : 0)).putLong(term);
+    body.put((byte) (isMember ? 1 : 0)).putLong(term);
     removalIds.subList(removalIds.size() - count, removalIds.size()).forEach(body::putLong);
     if (readmissionVersion != 0) {
       body.putLong(readmissionVersion);
@@ -209,22 +313,45 @@ public final class ChannelRoster {
     return ByteString.copyFrom(body.array());
   }
 
-  /** Returns the removals that the administrator knew at its last change of {@code member}. */
+  /** Returns the body of the administrator's next {@link Removal} of {@code member}. */
+  public ByteString encodeRemoval(MemberId member) {
+    return Removal.encodeBody(term, findHeadRemovalIds(member));
+  }
+
+  private Set<Long> findHeadRemovalIds(MemberId member) {
+    return removalGraphs
+        .getOrDefault(new RemovalGraph.Key(administrator, member), new RemovalGraph(List.of()))
+        .findHeadIds(getRemovalIds(member));
+  }
+
+  /** Returns the removals that the administrator's last change of {@code member} lists. */
   public List<Long> getRemovalIds(MemberId member) {
+    return getRemovalIds(new RemovalGraph.Key(administrator, member));
+  }
+
+  private List<Long> getRemovalIds(RemovalGraph.Key key) {
     List<Long> removalIds = new ArrayList<>();
-    for (Statement change : statements) {
-      if (change.kind().equals(MEMBER_KIND)
-          && change.key() == member.value()
-          && administrator.equals(change.getSignerId())) {
-        ByteBuffer body = ByteBuffer.wrap(change.body().toByteArray());
-        for (int offset = CHANGE_HEADER_BYTES;
-            offset + Long.BYTES <= findReadmissionOffset(change.body());
-            offset += Long.BYTES) {
-          removalIds.add(body.getLong(offset));
-        }
+    Statement change = changesByKey.get(key);
+    if (change != null) {
+      ByteBuffer body = ByteBuffer.wrap(change.body().toByteArray());
+      for (int offset = CHANGE_HEADER_BYTES;
+          offset + Long.BYTES <= findReadmissionOffset(change.body());
+          offset += Long.BYTES) {
+        removalIds.add(body.getLong(offset));
       }
     }
     return removalIds;
+  }
+
+  /** Returns the version of the administrator's last change of {@code member} in this term. */
+  public long getChangeVersion(MemberId member) {
+    Statement change = changesByKey.get(new RemovalGraph.Key(administrator, member));
+    return Math.max(term + 1, change == null ? 0 : change.version());
+  }
+
+  /** Returns the devices whose addition in this term has replaced a removal without naming it. */
+  public Set<MemberId> getOverriddenAdditions() {
+    return overriddenAdditions;
   }
 
   /** Returns the size of {@code body} if it has no readmission version. */
@@ -277,47 +404,35 @@ public final class ChannelRoster {
     return hasRemoval;
   }
 
-  /**
-   * Voids the additions that the administrator may have signed after its revocation. Returns
-   * whether this roster or that of another member voids the addition of {@code self}.
-   */
-  private boolean omitUnattestedMembers(
-      MemberId self,
+  /** Voids the additions that the administrator may have signed after its revocation. */
+  private void omitUnattestedMembers(
       Set<MemberId> changedMembers,
+      Set<MemberId> copiedMembers,
       List<AttestedRoster> authorityRosters,
       List<Statement> attestations,
       @Nullable Statement firstRoster) {
     Attestations memberAttestations = new Attestations(attestations, term, this::isListed);
-    Set<MemberId> inheritedMembers = new HashSet<>();
-    Map<MemberId, Long> minVersions = new HashMap<>();
+    List<AttestedRoster> memberRosters =
+        memberAttestations.selectRosters(Set.copyOf(getMembers()), authorityRosters, firstRoster);
     for (MemberId member : getMembers()) {
       long minVersion = Objects.requireNonNull(entries.get(member)).readmissionVersion;
+      List<AttestedRoster> rosters = new ArrayList<>(memberRosters);
+      // The authority attests only additions, so it omits a member that an appointment lists.
+      if (minVersion > 0 || !copiedMembers.contains(member)) {
+        rosters.addAll(authorityRosters);
+      }
       if (changedMembers.contains(member)
-          && !memberAttestations.isAttestedByAuthority(member, minVersion, authorityRosters)) {
-        minVersions.put(member, minVersion);
-      } else {
-        inheritedMembers.add(member);
-      }
-    }
-    Set<MemberId> attestedMembers =
-        memberAttestations.findAttestedMembers(self, inheritedMembers, minVersions, firstRoster);
-    for (MemberId member : minVersions.keySet()) {
-      if (!attestedMembers.contains(member)) {
+          && !memberAttestations.isAttestedByAuthority(member, minVersion, authorityRosters)
+          && !rosters.stream().allMatch(roster -> roster.hasAddition(member, minVersion))) {
         entries.put(member, new Entry(term, OMITTED_VERSION, false));
+        disputedMembers.add(member);
       }
     }
-    return minVersions.containsKey(self)
-        && (!isMember(self)
-            || getMembers().stream()
-                .anyMatch(
-                    member ->
-                        memberAttestations.isOmittedBy(
-                            member, self, inheritedMembers, minVersions)));
   }
 
   /**
-   * Returns whether the administrator is revoked, and a member has no proof that the addition of
-   * this device precedes that. Such a member grants it no key.
+   * Returns whether the addition of this device is void, because it may follow the revocation or
+   * the replacement of its signer.
    */
   public boolean isOwnAdditionDisputed() {
     return isOwnAdditionDisputed;

@@ -172,7 +172,7 @@ final class RosterChangeTest extends OfflineChannelFixture {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void appointmentKeepsAListedMemberWhoseRemovalAndReadmissionTheCopyLacks(boolean isKeyRotated)
+  void listedMemberWhoseRemovalAndReadmissionTheCopyLacksAwaitsTheSuccessor(boolean isKeyRotated)
       throws IOException {
     NodeEngine successor = startMember("successor");
     NodeEngine member = startMember("member");
@@ -186,8 +186,13 @@ final class RosterChangeTest extends OfflineChannelFixture {
 
     copyAllStatements(creator, successor);
 
-    assertThat(getMembers(successor).members()).contains(getId(member));
-    waitUntilReadable(successor, member, successor, encryptPost(successor));
+    Post post = encryptPost(successor);
+    copyAllStatements(successor, member);
+    assertThat(isReadable(member, successor, post)).isFalse();
+    assertThat(getAccess(new DefaultBalticNode(member)))
+        .isEqualTo(ChannelAccess.AWAITING_ADMINISTRATOR);
+    setMember(successor, getId(member), true);
+    waitUntilReadable(successor, member, successor, post);
   }
 
   @Test
@@ -379,7 +384,7 @@ final class RosterChangeTest extends OfflineChannelFixture {
   }
 
   @Test
-  void additionThatAnotherMemberHadBeforeTheRevocationCounts() throws IOException {
+  void additionThatOnlySomeMembersHadBeforeTheRevocationAwaitsAnAppointment() throws IOException {
     NodeEngine stale = startMember("stale");
     NodeEngine current = startMember("current");
     copyAllStatements(creator, stale);
@@ -391,6 +396,9 @@ final class RosterChangeTest extends OfflineChannelFixture {
 
     copyAllStatements(current, stale);
 
+    assertThat(getMembers(stale).formerMembers()).contains(getId(added));
+    appointAdministrator(current, current);
+    copyAllStatements(current, stale);
     assertThat(getMembers(stale).members()).contains(getId(added));
     waitUntilReadable(stale, added, stale, post);
   }
@@ -530,7 +538,7 @@ final class RosterChangeTest extends OfflineChannelFixture {
   }
 
   @Test
-  void attestationThatLacksTheRemovalRefutesNoReadmission() throws IOException {
+  void uncopiedReadmissionByARevokedAdministratorAwaitsTheSuccessor() throws IOException {
     NodeEngine successor = startMember("successor");
     setMember(OTHER_ID, true);
     copyAllStatements(creator, successor);
@@ -541,6 +549,8 @@ final class RosterChangeTest extends OfflineChannelFixture {
 
     copyAllStatements(creator, successor);
 
+    assertThat(getMembers(successor).formerMembers()).contains(OTHER_ID);
+    setMember(successor, OTHER_ID, true);
     assertThat(getMembers(successor).members()).contains(OTHER_ID);
   }
 
