@@ -645,7 +645,7 @@ public final class DefaultBalticNode extends BalticNode {
         engine
             .calls
             .runCall(() -> membership.applyRevocation(revocation))
-            .thenCompose(applied -> engine.revocations.syncFile()));
+            .thenCompose(applied -> engine.revocations.syncRevocation(revocation.member())));
   }
 
   @Override

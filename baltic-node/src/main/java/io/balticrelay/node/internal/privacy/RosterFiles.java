@@ -41,6 +41,7 @@ import org.slf4j.LoggerFactory;
  */
 final class RosterFiles implements AutoCloseable {
   private final Path directory;
+  private final RemovalReserve reserve;
   private final Map<ChannelId, String> names = new ConcurrentHashMap<>();
 
   /** The name in each file, by the file's name. It is empty if it could not be read. */
@@ -75,6 +76,10 @@ final class RosterFiles implements AutoCloseable {
       }
     } catch (NoSuchFileException e) {
       LoggerFactory.getLogger(BalticNode.class).debug("{} does not exist yet", directory);
+    }
+    reserve = new RemovalReserve(directory.resolveSibling("removal-reserve"));
+    if (!storedNames.isEmpty()) {
+      reserve.allocateFile();
     }
   }
 
@@ -123,6 +128,13 @@ final class RosterFiles implements AutoCloseable {
     if (unwritten != null) {
       return unwritten;
     }
+    Contents stored = readFile(id);
+    List<Statement> statements = new ArrayList<>(stored.statements);
+    statements.addAll(subtractItems(reserve.getStatements(id), statements));
+    return new Contents(statements, stored.sealedKeys);
+  }
+
+  private Contents readFile(ChannelId id) {
     Path file = getFile(id);
     try {
       ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(file));
@@ -205,11 +217,18 @@ final class RosterFiles implements AutoCloseable {
     String name = names.getOrDefault(id, "");
     // After a failed write, the next one replaces the file.
     WrittenFile previous = writtenFiles.remove(id);
-    if (previous == null
-        || !name.equals(storedNames.get(id.toString()))
-        || !appendChange(id, previous, contents)) {
-      replaceFile(id, name, contents);
+    try {
+      if (previous == null
+          || !name.equals(storedNames.get(id.toString()))
+          || !appendChange(id, previous, contents)) {
+        replaceFile(id, name, contents);
+      }
+    } catch (StoreException e) {
+      reserve.storeStatements(id, subtractItems(contents.statements, readFile(id).statements));
+      throw e;
     }
+    reserve.releaseStatements(id);
+    reserve.allocateFile();
     storedNames.put(id.toString(), name);
     unwrittenContents.remove(id, contents);
   }
@@ -275,7 +294,17 @@ final class RosterFiles implements AutoCloseable {
   @Override
   public synchronized void close() {
     try {
-      unwrittenContents.keySet().forEach(this::writeFile);
+      StoreException failure = null;
+      for (ChannelId id : unwrittenContents.keySet()) {
+        try {
+          writeFile(id);
+        } catch (StoreException e) {
+          failure = e; // The other channels' removals must still reach the reserve.
+        }
+      }
+      if (failure != null) {
+        throw failure;
+      }
     } finally {
       isClosed = true;
     }

@@ -15,11 +15,15 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.zip.CRC32;
 import org.jspecify.annotations.Nullable;
@@ -27,26 +31,50 @@ import org.jspecify.annotations.Nullable;
 /**
  * The file {@code identity/revocations-2}: records of a fixed size, each a revocation and its
  * CRC-32. A damaged record is skipped, and peers supply it again. The file {@code
- * identity/revocations} of earlier releases has records without an id, and is only read.
+ * identity/revocations} of earlier releases has records without an id, and is only read. On a full
+ * disk, {@code identity/revocation-reserve} keeps the revocations that the file refuses.
  */
 public final class RevocationFile implements RevocationStore {
   private static final int RECORD_BYTES = Revocation.ENCODED_BYTES + Integer.BYTES;
 
+  /** Holds 93 revocations. */
+  private static final int RESERVE_BYTES = 8 * 1024;
+
   private final Path file;
+  private final ReserveFile reserve;
+  private final DiskReads diskTasks;
+  private final Consumer<Path> fileSyncer;
   private final Map<MemberId, Long> idsByMember = new ConcurrentHashMap<>();
 
-  private final DiskReads diskTasks;
+  /** Serializes the syncs, because the system reports a failed write to only one of them. */
+  private final Object syncLock = new Object();
+
+  // The remaining fields are guarded by this.
+
+  /** The revocations of earlier processes, whose syncs may have failed. */
+  private final Map<MemberId, Revocation> inheritedRevocations = new HashMap<>();
+
+  private final Map<MemberId, Revocation> unsyncedRevocations = new LinkedHashMap<>();
+
+  /** Set after a failed sync, since Linux then marks the unwritten pages as clean. */
+  private boolean isAppendRequired;
 
   /** The failure of the last append. Each append repeats the revocations of the failed ones. */
-  private volatile @Nullable StoreException appendFailure;
+  private @Nullable StoreException appendFailure;
 
   public RevocationFile(Path dataDirectory, DiskReads diskTasks) {
+    this(dataDirectory, diskTasks, DurableFiles::syncFile);
+  }
+
+  RevocationFile(Path dataDirectory, DiskReads diskTasks, Consumer<Path> fileSyncer) {
     this.diskTasks = diskTasks;
+    this.fileSyncer = fileSyncer;
     file = DeviceIdentity.getDirectory(dataDirectory).resolve("revocations-2");
+    reserve = new ReserveFile(file.resolveSibling("revocation-reserve"), RESERVE_BYTES);
   }
 
   @Override
-  public List<Revocation> readRevocations() {
+  public synchronized List<Revocation> readRevocations() {
     List<Revocation> revocations =
         new ArrayList<>(
             readRecords(
@@ -55,7 +83,20 @@ public final class RevocationFile implements RevocationStore {
                 Revocation::readLegacyFrom));
     revocations.addAll(readRecords(file, Revocation.ENCODED_BYTES, Revocation::readFrom));
     revocations.forEach(
+        revocation -> inheritedRevocations.putIfAbsent(revocation.member(), revocation));
+    for (Revocation revocation : reserve.readRecords(Revocation::readFrom)) {
+      if (!inheritedRevocations.containsKey(revocation.member())) {
+        revocations.add(revocation);
+        unsyncedRevocations.put(revocation.member(), revocation);
+        isAppendRequired = true;
+      }
+    }
+    revocations.forEach(
         revocation -> idsByMember.putIfAbsent(revocation.member(), revocation.id()));
+    reserve.allocateFile();
+    if (isAppendRequired) {
+      CompletableFuture<Void> unused = syncFile();
+    }
     return revocations;
   }
 
@@ -82,36 +123,80 @@ public final class RevocationFile implements RevocationStore {
   }
 
   @Override
-  public void appendRevocations(List<Revocation> revocations) {
-    ByteBuffer records = ByteBuffer.allocate(revocations.size() * RECORD_BYTES);
+  public synchronized void appendRevocations(List<Revocation> revocations) {
     for (Revocation revocation : revocations) {
       idsByMember.putIfAbsent(revocation.member(), revocation.id());
-      byte[] body = WireWriter.encodeValue(revocation::writeTo);
-      records.put(body).putInt(computeChecksum(body, 0, body.length));
+      unsyncedRevocations.putIfAbsent(revocation.member(), revocation);
     }
     try {
-      DurableFiles.appendRecords(file, RECORD_BYTES, records.array());
+      appendRecords(revocations);
     } catch (StoreException e) {
       appendFailure = e;
+      if (reserve.writeRecords(unsyncedRevocations.values(), Revocation::writeTo)) {
+        CompletableFuture<Void> unused = diskTasks.submitTask(reserve::syncFile);
+      }
       throw e;
     }
     appendFailure = null;
     CompletableFuture<Void> unused = syncFile();
   }
 
+  private void appendRecords(Collection<Revocation> revocations) {
+    ByteBuffer records = ByteBuffer.allocate(revocations.size() * RECORD_BYTES);
+    for (Revocation revocation : revocations) {
+      byte[] body = WireWriter.encodeValue(revocation::writeTo);
+      records.put(body).putInt(computeChecksum(body, 0, body.length));
+    }
+    DurableFiles.appendRecords(file, RECORD_BYTES, records.array());
+  }
+
+  /** Like {@link #syncFile}, but also covers an earlier process's revocation of {@code member}. */
+  public synchronized CompletableFuture<Void> syncRevocation(MemberId member) {
+    Revocation inherited = inheritedRevocations.remove(member);
+    if (inherited != null) {
+      unsyncedRevocations.put(member, inherited);
+      isAppendRequired = true;
+    }
+    return syncFile();
+  }
+
   /**
    * Makes the appended revocations durable, on a disk thread, and logs a failure. Fails while one
    * is not written.
    */
-  public CompletableFuture<Void> syncFile() {
+  CompletableFuture<Void> syncFile() {
     return diskTasks.submitTask(
         () -> {
-          StoreException failure = appendFailure;
-          if (failure != null) {
-            throw failure;
+          synchronized (syncLock) {
+            List<MemberId> members = prepareSync();
+            boolean isSynced = false;
+            try {
+              fileSyncer.accept(file);
+              isSynced = true;
+            } finally {
+              finishSync(members, isSynced);
+            }
           }
-          DurableFiles.syncFile(file);
         });
+  }
+
+  /** Returns the members whose revocations the next sync makes durable. */
+  private synchronized List<MemberId> prepareSync() {
+    if (appendFailure != null) {
+      throw appendFailure;
+    } else if (isAppendRequired) {
+      appendRecords(unsyncedRevocations.values());
+      isAppendRequired = false;
+    }
+    return new ArrayList<>(unsyncedRevocations.keySet());
+  }
+
+  private synchronized void finishSync(List<MemberId> members, boolean isSynced) {
+    if (isSynced) {
+      members.forEach(unsyncedRevocations::remove);
+    } else {
+      isAppendRequired = true;
+    }
   }
 
   /**
