@@ -103,7 +103,7 @@ class DashboardPostingIT extends DashboardFixture {
     assertThat(page.getListedTexts()).containsExactly("later");
     other.killProcess();
     Node restarted = fleet.startNode("contact", "--http", address);
-    browser.get(url);
+    browser.get(fleet.runSuccessfully("dashboard", "--data", "contact"));
     waitUntil("its own member has the post", () -> countPosts(restarted, CHANNEL) == 1);
   }
 

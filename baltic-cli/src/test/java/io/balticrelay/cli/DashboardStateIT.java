@@ -97,6 +97,8 @@ class DashboardStateIT extends DashboardFixture {
     contact.killProcess();
     waitForText(browser, "status-error", "baltic dashboard");
     fleet.startNode("contact", "--http", URI.create(url).getAuthority());
+    waitForText(browser, "status-error", "does not accept");
+    findElement("token").sendKeys(fleet.runSuccessfully("dashboard", "--data", "contact") + "\n");
 
     waitForText(browser, "state", "joining");
     assertThat(getDraft()).isEqualTo("draft");

@@ -60,8 +60,9 @@ final class ApiClient {
   }
 
   /** A browser never sends the fragment, so the token appears in no request line or referrer. */
-  String getDashboardUrl() {
-    return baseUrl + "/#token=" + encodeComponent(token);
+  String getDashboardUrl() throws IOException {
+    String dashboardToken = sendRequest("GET", "/v1/dashboard-token").path("token").asText();
+    return baseUrl + "/#token=" + encodeComponent(dashboardToken);
   }
 
   /** Returns whether another member confirms the statements that were posted to {@code path}. */

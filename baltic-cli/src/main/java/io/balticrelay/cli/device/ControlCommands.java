@@ -211,11 +211,12 @@ public final class ControlCommands {
   /** {@code baltic dashboard}. */
   @Command(
       name = "dashboard",
-      description = "Print the URL of the running node's dashboard. It contains the API token.",
+      description =
+          "Print the URL of the running node's dashboard. Its token lasts until the node stops.",
       footer = {"", "Example:", "  baltic dashboard --data phone1"})
   public static final class Dashboard extends ControlCommand {
     @Override
-    String callNode(ApiClient client) {
+    String callNode(ApiClient client) throws IOException {
       return client.getDashboardUrl();
     }
 

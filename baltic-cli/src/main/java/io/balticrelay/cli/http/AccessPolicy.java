@@ -6,18 +6,35 @@ import io.netty.util.NetUtil;
 import java.net.InetAddress;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
+import java.security.SecureRandom;
+import java.util.Base64;
 import java.util.List;
 
 /** Protects the API from web pages (by Host and Origin) and from other local users (by token). */
 final class AccessPolicy {
   private static final String BEARER_PREFIX = "Bearer ";
 
+  /** The dashboard sends no token without this prefix. */
+  private static final String DASHBOARD_TOKEN_PREFIX = "dashboard.";
+
   private final String listenHost;
   private final byte[] token;
+  private final byte[] dashboardToken;
 
-  AccessPolicy(String listenHost, String token) {
+  AccessPolicy(String listenHost, String token, String dashboardToken) {
     this.listenHost = listenHost;
     this.token = token.getBytes(StandardCharsets.UTF_8);
+    this.dashboardToken = dashboardToken.getBytes(StandardCharsets.UTF_8);
+  }
+
+  /**
+   * Returns a token for one server's lifetime. A browser cannot tell the node from the next program
+   * on its port, so it must not have the permanent token.
+   */
+  static String createDashboardToken() {
+    byte[] bytes = new byte[32];
+    new SecureRandom().nextBytes(bytes);
+    return DASHBOARD_TOKEN_PREFIX + Base64.getUrlEncoder().withoutPadding().encodeToString(bytes);
   }
 
   /**
@@ -63,9 +80,12 @@ final class AccessPolicy {
 
   private boolean hasToken(HttpRequest request) {
     String header = request.headers().get(HttpHeaderNames.AUTHORIZATION, "");
-    return header.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())
-        && MessageDigest.isEqual(
-            token,
-            header.substring(BEARER_PREFIX.length()).strip().getBytes(StandardCharsets.UTF_8));
+    if (!header.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())) {
+      return false;
+    }
+    byte[] presentedToken =
+        header.substring(BEARER_PREFIX.length()).strip().getBytes(StandardCharsets.UTF_8);
+    return MessageDigest.isEqual(token, presentedToken)
+        || MessageDigest.isEqual(dashboardToken, presentedToken);
   }
 }

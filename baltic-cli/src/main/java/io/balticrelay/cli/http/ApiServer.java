@@ -13,6 +13,7 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
@@ -39,6 +40,7 @@ public final class ApiServer implements AutoCloseable {
   /** Serves {@code node} on {@code address}, to the clients that present {@code token}. */
   public static ApiServer start(BalticNode node, InetSocketAddress address, String token)
       throws IOException {
+    String dashboardToken = AccessPolicy.createDashboardToken();
     // Netty's epoll transport deregisters a half-closed socket, and its next stalled write fails.
     EventLoopGroup eventLoop =
         new MultiThreadIoEventLoopGroup(
@@ -51,8 +53,8 @@ public final class ApiServer implements AutoCloseable {
             .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
             .childHandler(
                 new ConnectionInitializer(
-                    createRouter(node, new BatchScheduler(eventLoop.next())),
-                    new AccessPolicy(address.getHostString(), token)))
+                    createRouter(node, new BatchScheduler(eventLoop.next()), dashboardToken),
+                    new AccessPolicy(address.getHostString(), token, dashboardToken)))
             .bind(address)
             .awaitUninterruptibly();
     if (!binding.isSuccess()) {
@@ -65,13 +67,20 @@ public final class ApiServer implements AutoCloseable {
   }
 
   /** Takes the {@code batchExecutor} that runs the batches of streams on the event loop. */
-  static Router createRouter(BalticNode node, Executor batchExecutor) {
+  static Router createRouter(BalticNode node, Executor batchExecutor, String dashboardToken) {
     Router router = new Router();
     ReadBudget budget = new ReadBudget();
     new PostRoutes(node, budget).addRoutes(router);
     new ReadRoutes(node, budget, batchExecutor).addRoutes(router);
     new NodeRoutes(node, budget).addRoutes(router);
     new AttachmentRoutes(node.getAttachments()).addRoutes(router);
+    router.addRoute(
+        "GET",
+        "/v1/dashboard-token",
+        (exchange, path) ->
+            exchange.sendLast(
+                Responses.createJson(
+                    HttpResponseStatus.OK, Json.createObject("token", dashboardToken))));
     StaticRoutes.addRoutes(router);
     return router;
   }

@@ -6,7 +6,7 @@ const INACTIVITY_TIMEOUT_MS = 4000;
 /** The values of a channel's access, other than "readable". */
 export const ACCESS_TEXTS = {
   awaiting_key: { label: "waiting for a key", detail: "Some messages are hidden until a member that has their key is online." },
-  awaiting_administrator: { label: "waiting for an administrator", detail: "The administrator that added this device is revoked. Messages are hidden until a new administrator adds it." },
+  awaiting_administrator: { label: "waiting for an administrator", detail: "The administrator that added this device is revoked or replaced. Messages are hidden until a new administrator adds it." },
   removed: { label: "removed", detail: "The administrator has removed this device. It can neither post nor read new messages." },
   revoked: { label: "revoked", detail: "This device is revoked. It can neither post nor read new messages." },
   not_a_member: { label: "not a member", detail: "This device is not a member. Ask the administrator to add it." },

@@ -125,10 +125,11 @@ async function refreshStatus() {
     nodeStatus = await callApi("GET", "/v1/status", { token });
   } catch (error) {
     showState("unreachable");
-    const advice =
-      "The node does not answer, so this page is out of date. It keeps trying. " +
-      "If the node has restarted on another port, `baltic dashboard` prints the new URL.";
-    showNotice("status-error", sessionStorage.getItem("token") === null ? error.message : advice);
+    const cause =
+      sessionStorage.getItem("token") === null
+        ? "The node does not accept this page's token."
+        : "The node does not answer, so this page is out of date. It keeps trying.";
+    showNotice("status-error", `${cause} If the node has restarted, \`baltic dashboard\` prints the new URL.`);
     return;
   }
   showSections();
@@ -141,11 +142,14 @@ async function refreshStatus() {
   );
 }
 
+/** Refuses the permanent API token, because the page would send it to the next program on this port. */
 function storeToken(token) {
-  const isValid = /^[!-~]+$/.test(token);
-  showNotice("status-error", isValid ? "" : "A token has only ASCII letters, digits and punctuation.");
+  const isValid = /^dashboard\.[\w-]+$/.test(token);
+  showNotice("status-error", isValid ? "" : "Expected the URL that `baltic dashboard` prints. The page does not take the API token.");
   if (isValid) {
     storeValue("token", token);
+  } else {
+    sessionStorage.removeItem("token");
   }
 }
 
@@ -170,7 +174,7 @@ async function pollStatus() {
 
 /** Moves a token from the URL fragment to this tab's storage, so that the address bar omits it. */
 function importToken() {
-  const token = new URLSearchParams(location.hash.slice(1)).get("token");
+  const token = new URLSearchParams(location.hash.slice(1)).get("token") ?? sessionStorage.getItem("token");
   if (token !== null) {
     storeToken(token);
     history.replaceState(null, "", location.pathname);
@@ -178,7 +182,7 @@ function importToken() {
 }
 
 getElement("token-form").onsubmit = createHandler(() => {
-  storeToken(getElement("token").value.trim());
+  storeToken(getElement("token").value.trim().replace(/^.*#token=/, ""));
   getElement("token").value = "";
 });
 getElement("follow-form").onsubmit = createHandler(async () => {

@@ -694,7 +694,7 @@ class ApiServerTest {
     }
 
     assertThat(routes)
-        .isEqualTo(ApiServer.createRouter(nodes.get(3), Runnable::run).getParametersByRoute());
+        .isEqualTo(ApiServer.createRouter(nodes.get(3), Runnable::run, "").getParametersByRoute());
     assertThat(
             document.at("/components/schemas/Status/properties").properties().stream()
                 .map(Map.Entry::getKey))
