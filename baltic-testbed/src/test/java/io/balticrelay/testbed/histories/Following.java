@@ -30,6 +30,9 @@ final class Following {
   boolean wasRemoved;
   boolean wasAddedAgain;
 
+  /** Null unless the administrator's last change was a removal. */
+  AdministratorFaults.ConfirmedRemoval confirmedRemoval;
+
   /** When all members online had had the time to learn this member's key, since its addition. */
   long announcedMillis = ModelPost.NEVER;
 

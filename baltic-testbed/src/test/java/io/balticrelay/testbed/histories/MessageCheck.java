@@ -29,6 +29,7 @@ final class MessageCheck {
     }
     if (post.channel.isPrivate() && reader != post.author) {
       Following following = reader.getFollowing(post.channel);
+      AdministratorFaults.checkRead(world, reader, post);
       // A member that is added again reads the whole history.
       boolean isRemoved =
           post.knownFormerMembers.get(reader.index)

@@ -69,6 +69,9 @@ final class Operations {
     addOperation(Feature.WRONG_CLOCKS, 2, this::stepClock);
     addOperation(Feature.SHARED_CLOCK_ERROR, 1, device -> stepAllClocks());
     addOperation(Feature.APPOINTMENTS, 2, this::appointAdministrator);
+    AdministratorFaults administratorFaults = new AdministratorFaults(world, this, appointments);
+    addOperation(Feature.ADMINISTRATOR_FAULTS, 2, administratorFaults::restoreAdministrator);
+    addOperation(Feature.ADMINISTRATOR_FAULTS, 1, administratorFaults::revokeAdministrator);
     addOperation(Feature.CONCURRENT_BACKUPS, 2, diskFaults::copyRunningStore);
     addOperation(Feature.CONCURRENT_BACKUPS, 2, this::replaceStore);
     addOperation(Feature.LOST_STATE, 2, diskFaults::deleteStateFiles);
@@ -318,6 +321,7 @@ final class Operations {
   void setMember(ModelChannel channel, Device device, boolean isMember) {
     world.traceStep("%s %s %s", channel.administrator, isMember ? "adds" : "removes", device);
     Following following = device.getFollowing(channel);
+    AdministratorFaults.recordChange(world, channel, device, isMember);
     following.isMember = isMember;
     following.wasRemoved |= !isMember;
     following.announcedMillis = ModelPost.NEVER;
