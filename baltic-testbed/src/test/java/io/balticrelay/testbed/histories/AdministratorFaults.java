@@ -34,9 +34,20 @@ final class AdministratorFaults {
 
   /** Unlike the author's roster, this model does not forget a removal that has been undone. */
   static void checkRead(World world, Device reader, ModelPost post) {
-    ConfirmedRemoval removal = reader.getFollowing(post.channel).confirmedRemoval;
-    if (removal != null && post.author == removal.remover && post.index >= removal.firstPostIndex) {
-      world.reportViolation("leak", "%s reads %s, whose author has removed it", reader, post);
+    for (Device device : world.devices) {
+      ConfirmedRemoval removal = device.getFollowing(post.channel).confirmedRemoval;
+      if (removal == null
+          || post.author != removal.remover
+          || post.index < removal.firstPostIndex) {
+        continue;
+      }
+      if (device == reader) {
+        world.reportViolation("leak", "%s reads %s, whose author has removed it", reader, post);
+      } else if (post.knownMembers.get(device.index)
+          && world.features.contains(Feature.ADMINISTRATOR_FAULTS)) {
+        world.reportViolation(
+            "leak", "the author of %s has undone its removal of %s", post, device);
+      }
     }
   }
 
