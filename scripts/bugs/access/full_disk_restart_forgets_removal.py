@@ -31,7 +31,7 @@ def run_full_disk_restart_forgets_removal(lab: Lab) -> str:
     for index in range(REFILL_COUNT):  # Uses up the store's reserve, and the last block of each file.
         if not IS_CONTROL:
             fill_volume(mount_point).rename(mount_point / f"filler-{index}")
-        set_membership(administrator, channel, removed, index % 2 == 1)
+        set_membership(administrator, channel, revoked, True)
         time.sleep(0.2)
     set_membership(administrator, channel, removed, False)
     run_with_authority(lab, administrator, "device", "revoke", revoked.id)
