@@ -49,7 +49,12 @@ final class AttachmentPruner {
               };
           ChannelId holderScope = AttachmentTable.getHolderScope(ids.get(0));
           context.tryStoreOperation(
-              () -> run.findPeriod(channel, holderScope, periodMillis -> true, pruner));
+              () ->
+                  run.findPeriod(
+                      channel,
+                      holderScope,
+                      periodMillis -> periods.hasExpiredRecord(run, channel, periodMillis),
+                      pruner));
         });
   }
 }

@@ -57,6 +57,14 @@ final class HoldingPeriods {
     restartedIds.clear();
   }
 
+  /** Returns whether {@link #expireAttachments} may delete anything. */
+  boolean hasExpiredRecord(PruningRun run, ChannelId channel, long periodMillis) {
+    return getState().listKeys(getKeyPrefix(channel)).stream()
+        .map(this::readRecord)
+        .filter(record -> record.getHashPrefixesCount() > 0)
+        .anyMatch(record -> run.getMillisSince(record.getTime()) >= periodMillis);
+  }
+
   /** Passes each of {@code ids} that has been held for {@code periodMillis} to {@code deleter}. */
   void expireAttachments(
       PruningRun run,
