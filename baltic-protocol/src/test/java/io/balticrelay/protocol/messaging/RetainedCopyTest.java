@@ -195,6 +195,24 @@ class RetainedCopyTest extends RetentionFleet {
   }
 
   @Test
+  void cacheReportsNoEvictionAsExpiredAfterAStepOfAllClocks() {
+    setRetention(getWallTimeMillis(), 7);
+    List<Long> postIds = postMessages(3);
+    author.service.setMaxBytes(CHANNEL, 2);
+    fleet.advanceTime(10_000);
+    assertThat(author.getLog().getMessageCount()).isZero();
+    fleet.wallClockOffsetMillis += 400 * DAY_MILLIS;
+    FakeDevice phone = fleet.addFollower(DeviceClass.PHONE);
+    fleet.linkDevices(phone, author);
+    fleet.advanceTime(30_000);
+
+    fleet.linkToAll(phone, others);
+    fleet.advanceTime(30_000);
+
+    assertThat(phone.getLog().getPostIds()).isEqualTo(postIds);
+  }
+
+  @Test
   void onDemandHolderSuppliesMessagesAboveItsPrunedFloor() {
     List<Long> postIds = createPrunedHistory();
 
