@@ -5,3 +5,6 @@
 - **Fix.** `CopyTracker.isRequiredStatement` includes releases, for the handover and for keeping an empty log as an archive.
 - **Cost.** Such a log stays registered as an archive.
 - **Test.** `RetainedCopyTest.retiringDeviceCopiesReleaseOfEmptyLog`.
+
+A second lead was as real: `retire` did not wait the 60 s after which a device releases its own lost post, so nobody ever signed that release.
+A carried log now stays unconfirmed while such a release is due (`RetirementReleaseTest`). It does not wait while the own feed is incomplete, or for a channel that the device does not carry.

@@ -341,6 +341,10 @@ final class DependencyAuditor {
       recordAbsentDependencies(writer);
     }
     Map<Integer, Entry> dependencies = unresolved.get(getAlias(channel.getId()));
+    writer
+        .getReleases()
+        .setOwnReleasePending(
+            dependencies != null && (!context.isRetiring() || isReleaseDue(writer, dependencies)));
     if (dependencies == null || !writer.isFeedComplete()) {
       return;
     }
@@ -373,6 +377,16 @@ final class DependencyAuditor {
               releases.signRelease(
                   lost, survivingSequence, recoveredHeads.getHeads(channel.getId()));
             });
+  }
+
+  /** Returns whether only the wait for holders keeps one of {@code entries} from its release. */
+  private boolean isReleaseDue(FeedWriter writer, Map<Integer, Entry> entries) {
+    return writer.isFeedComplete()
+        && !lacksSavedPosts(writer.getChannel())
+        && entries.values().stream()
+            .map(Entry::dependency)
+            .filter(dependency -> writer.getReleases().findSurvivingSequence(self, dependency) < 0)
+            .anyMatch(dependency -> !isStoredOrPruned(writer.getChannel(), dependency));
   }
 
   private static Map<Long, List<Dependency>> groupDependencies(

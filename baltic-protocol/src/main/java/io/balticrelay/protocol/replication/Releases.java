@@ -29,6 +29,8 @@ public final class Releases {
   private final Map<MemberId, Map<Integer, Long>> survivingSequences = new TreeMap<>();
   private final Map<MemberId, Map<Integer, List<Dependency>>> survivingHeads = new TreeMap<>();
 
+  private boolean isOwnReleasePending;
+
   /** Takes the {@code listener} that receives the author of each new release. */
   Releases(Channel channel, StatementSet statements, Consumer<MemberId> listener) {
     this.channel = channel;
@@ -46,6 +48,15 @@ public final class Releases {
 
   static boolean isRelease(Statement statement) {
     return statement.kind().equals(KIND);
+  }
+
+  /** Returns whether this device may be about to release a lost post of the channel. */
+  boolean isOwnReleasePending() {
+    return isOwnReleasePending;
+  }
+
+  void setOwnReleasePending(boolean isOwnReleasePending) {
+    this.isOwnReleasePending = isOwnReleasePending;
   }
 
   public Set<MemberId> getAuthors() {

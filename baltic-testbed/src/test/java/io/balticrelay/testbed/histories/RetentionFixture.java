@@ -1,8 +1,6 @@
 package io.balticrelay.testbed.histories;
 
-import io.balticrelay.node.Cursor;
 import io.balticrelay.node.RetentionPolicies;
-import io.balticrelay.node.Subscription;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -48,16 +46,6 @@ abstract class RetentionFixture extends AttachmentFixture {
   void skipDays(int dayCount) {
     world.devices.stream().filter(Device::hasProcess).forEach(Device::closeProcess);
     world.runFor(TimeUnit.DAYS.toMillis(dayCount));
-  }
-
-  int countStreamedMessages(Device device) {
-    try (Subscription stream = device.getNode().subscribe(CHANNEL, Cursor.START)) {
-      return world.awaitResult(stream.readAvailable()).size();
-    }
-  }
-
-  boolean isConfirmed(Device device) {
-    return world.awaitResult(device.getNode().getStatus()).unconfirmedChannels().isEmpty();
   }
 
   static boolean hasText(Device device, String text) {

@@ -30,7 +30,7 @@ final class RetirementSteps {
 
   private final World world;
 
-  private RetirementSteps(World world) {
+  RetirementSteps(World world) {
     this.world = world;
   }
 
@@ -48,7 +48,8 @@ final class RetirementSteps {
     }
   }
 
-  private void retireDevice(Device device) throws IOException {
+  /** Returns false after a timeout, which ends the process and keeps the store. */
+  boolean retireDevice(Device device) throws IOException {
     world.traceStep("%s retires", device);
     List<Following> fetched = new ArrayList<>();
     world.channels.forEach(channel -> fetched.add(device.getFollowing(channel)));
@@ -67,6 +68,7 @@ final class RetirementSteps {
     if (isRetired) {
       device.replaceStore(false);
     }
+    return isRetired;
   }
 
   private boolean awaitRetirement(Device device) {
