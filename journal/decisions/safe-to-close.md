@@ -37,3 +37,12 @@ At a holder of 0.2.0 one can still displace the other until its retry.
 ## Wrong guesses
 
 I expected no existing test to depend on unsaved statements being left alone. `UnwrittenStatementTest` did: its author now recruits the holder that has just unfollowed.
+
+I also took the sync's result for the whole problem. Testers then found three faults of one kind: work that only a tick does never happens in sessions
+under half a second (eviction, evidence from dependencies), or happens offline (saved lengths). Running the whole tick at a disconnect was not tried, because it also
+sends frames and recruits. The two local steps now run when the last link ends, and the sync saves the lengths. Pruning by retention still needs ticks.
+
+## Check
+
+`ShortSyncSteps` adds syncs to the random histories. On the code before the fix, 3 of the first 6 seeds from 5000000000000 had statements that no other device held after a complete result.
+With the fixes up to `StatementSaver` and `RequestedComparison`, the first 80 pass.

@@ -329,11 +329,7 @@ public final class DefaultBalticNode extends BalticNode {
             .thenCompose(
                 connected ->
                     ConditionPoller.pollState(
-                        engine.calls,
-                        engine.scheduler,
-                        timeout,
-                        sync::pollResult,
-                        SyncResult::isComplete)));
+                        engine.calls, engine.scheduler, timeout, sync::pollResult, sync::isFinal)));
   }
 
   @Override

@@ -14,9 +14,13 @@ import java.util.concurrent.Future;
  * began after the call, and leaves no write only on this device. Confined to the protocol thread.
  */
 final class ShortSync {
+  /** The longest wait for the handover that must precede a channel's first eviction. */
+  private static final int HANDOVER_TIMEOUT_MILLIS = 10_000;
+
   private final NodeEngine engine;
   private final Messaging messaging;
   private final Future<?> channelChange;
+  private final long startMillis;
   private final Map<ChannelId, RequestedComparison> comparisons = new HashMap<>();
 
   /** Takes the last {@code channelChange}, a follow or an unfollow, that preceded the call. */
@@ -24,6 +28,7 @@ final class ShortSync {
     this.engine = engine;
     this.messaging = engine.protocol.getMessaging();
     this.channelChange = channelChange;
+    this.startMillis = engine.scheduler.getTimeMillis();
   }
 
   /** Starts the comparisons that are missing, and returns the present state. */
@@ -48,13 +53,30 @@ final class ShortSync {
     // A write leaves the pending ones only after it has entered the other counts.
     long unsavedCount = engine.services.pendingWrites().getCount();
     int attachmentCount = engine.attachments.countUnsaved();
+    unsavedCount += messaging.getUnsavedCounts().values().stream().mapToLong(Long::longValue).sum();
+    if (unsavedCount == 0) {
+      messaging.saveLengths();
+    }
     unsavedCount +=
-        messaging.getUnsavedCounts().values().stream().mapToLong(Long::longValue).sum()
-            + messaging.getChannelsWithUnsavedStatements().size()
-            + Math.max(0, attachmentCount);
+        messaging.getChannelsWithUnsavedStatements().size() + Math.max(0, attachmentCount);
     return new SyncResult(
         isCaughtUp && attachmentCount >= 0 && StatusReader.listUncountedChannels(engine).isEmpty(),
         missingCount,
         unsavedCount);
+  }
+
+  /** A handover takes several ticks, so a channel would exceed its limit for ever without this. */
+  boolean isFinal(SyncResult result) {
+    return result.isComplete()
+        && (engine.scheduler.getTimeMillis() - startMillis >= HANDOVER_TIMEOUT_MILLIS
+            || engine.followedChannels.getAll().entrySet().stream()
+                .noneMatch(channel -> isAwaitingHandover(channel.getKey(), channel.getValue())));
+  }
+
+  private boolean isAwaitingHandover(String name, ChannelId channel) {
+    long maxBytes = engine.followedChannels.getMaxBytes(name);
+    return maxBytes > 0
+        && messaging.getChannelStatus(channel).isHandingOver()
+        && engine.store.getStoredBytes(channel) > maxBytes;
   }
 }

@@ -92,6 +92,13 @@ public interface Messaging {
   /** Finds three holders for a statement of the authority that the caller has just added. */
   void saveAppliedStatement(ChannelId channel);
 
+  /**
+   * Signs the lengths of saved own feeds that still wait for a post to carry them, and finds three
+   * holders for those signed since the last call. Without them, the loss of the store would release
+   * saved posts.
+   */
+  void saveLengths();
+
   /** Starts a new comparison with the peers, or returns null if {@code channel} is not open. */
   @Nullable RequestedComparison requestComparison(ChannelId channel);
 

@@ -236,6 +236,35 @@ final class DependencyEvidence {
     writeState();
   }
 
+  /** Takes all missing candidates as evidence, since no message is in flight without a link. */
+  void promoteCandidates() {
+    if (candidates.isEmpty()) {
+      return;
+    }
+    for (Map<Chain, Candidate> pending : List.of(candidates, nextCandidates)) {
+      pending.forEach(
+          (chain, candidate) -> {
+            if (isMissing(chain.author, candidate.dependency())) {
+              dependencies.merge(
+                  chain, candidate.dependency(), DependencyEvidence::mergeDependencies);
+            }
+          });
+      pending.clear();
+    }
+    isDirty = true;
+    writeState();
+  }
+
+  /** Returns whether a missing message is about to become evidence, as one of a backlog is. */
+  boolean hasDueCandidate() {
+    long dueMillis = context.getTimeMillis() + BACKLOG_DELAY_MILLIS;
+    return candidates.entrySet().stream()
+        .anyMatch(
+            entry ->
+                entry.getValue().dueMillis() <= dueMillis
+                    && isMissing(entry.getKey().author, entry.getValue().dependency()));
+  }
+
   /** Returns whether {@code candidate} has become evidence or obsolete. */
   private boolean resolveCandidate(Chain chain, Candidate candidate) {
     MemberId author = chain.author;

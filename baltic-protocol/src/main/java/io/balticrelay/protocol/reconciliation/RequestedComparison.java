@@ -60,9 +60,16 @@ public final class RequestedComparison {
    * covers the messages that the peers had at the request.
    */
   public boolean advanceComparison() {
-    if (isComplete || isSyncRunning || hasWithheldOffers.getAsBoolean()) {
-      return isComplete;
+    if (hasWithheldOffers.getAsBoolean()) {
+      return false;
+    } else if (!isComplete && !isSyncRunning) {
+      advanceBarrier();
     }
+    // The claim reflects a dependency from another channel only after the next tick.
+    return isComplete && !catchUp.hasDueDependency();
+  }
+
+  private void advanceBarrier() {
     if (barrier == null || !sources.stream().allMatch(ChannelPeer::isOpen)) {
       // The offers of a closed peer are gone, whether or not they were fetched.
       barrier = areAnswersSufficient() ? new ArrayList<>(catchUp.getOfferedHeads()) : null;
@@ -83,7 +90,6 @@ public final class RequestedComparison {
                 });
       }
     }
-    return isComplete;
   }
 
   private boolean hasAnswered(ChannelPeer peer) {

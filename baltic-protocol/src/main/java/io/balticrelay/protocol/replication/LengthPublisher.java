@@ -57,6 +57,9 @@ final class LengthPublisher {
   /** The naming channels that lack a length of {@link #unpublishedLengths}. */
   private final Set<ChannelId> outdatedChannels = new TreeSet<>();
 
+  /** The channels that have had a statement since {@link #takeChannelsWithNewLengths}. */
+  private final Set<ChannelId> signedChannels = new TreeSet<>();
+
   /** By alias, the feeds whose final length is not yet known. */
   private final Map<ChannelId, AwaitedFeed> awaitedFeeds = new HashMap<>();
 
@@ -199,6 +202,19 @@ final class LengthPublisher {
     }
   }
 
+  /**
+   * Signs the unpublished lengths, and returns the channels with a statement since the last call.
+   */
+  Set<ChannelId> takeChannelsWithNewLengths() {
+    runMaintenance();
+    if (!outdatedChannels.isEmpty()) {
+      signStatement();
+    }
+    Set<ChannelId> channels = new TreeSet<>(signedChannels);
+    signedChannels.clear();
+    return channels;
+  }
+
   private void signStatement() {
     if (statementKey == 0) {
       statementKey = context.getRandom().nextLong();
@@ -211,6 +227,7 @@ final class LengthPublisher {
     Set<ChannelId> channels = new TreeSet<>(outdatedChannels);
     channels.forEach(this::markPublished);
     channels.retainAll(writers.keySet());
+    signedChannels.addAll(channels);
     DependencyCipher cipher =
         SavedLengths.createCipher(
             context.getPrivacyPolicy(), context.getSelf(), statementKey, ++statementVersion);

@@ -104,7 +104,8 @@ public final class StatementSaver {
     startRound();
   }
 
-  private void startRound() {
+  /** Requires three new acknowledgements, which also cover the own {@link SavedLengths}. */
+  public void startRound() {
     startMillis = startMillis < 0 ? context.getTimeMillis() : startMillis;
     holders.clear();
     for (Requests requests : requestsByPeer.values()) {
@@ -156,6 +157,10 @@ public final class StatementSaver {
       requests.retryMillis =
           context.getTimeMillis()
               + RETRY_BACKOFF.getDelayMillis(++requests.currentCount, context.getRandom());
+      if (!statements.hasPrivateStatements() && !hasSameStatements(peer)) {
+        // The comparisons that a status starts in an open channel are paced.
+        peer.compareStatements(() -> {});
+      }
       peer.sendFrame(new ReplicateRequest(channel.getId(), List.of(), true, false, fingerprints));
     }
   }
@@ -165,11 +170,18 @@ public final class StatementSaver {
     List<Long> fingerprints = new ArrayList<>();
     for (Statement statement : statements.getItems(0, -1)) {
       if (fingerprints.size() < ReplicateRequest.MAX_STATEMENT_COUNT
-          && (statement.isPrivate() || RetentionPolicy.fromStatement(statement) != null)) {
+          && (statement.isPrivate()
+              || RetentionPolicy.fromStatement(statement) != null
+              || isOwnLength(statement))) {
         fingerprints.add(statement.computeFingerprint());
       }
     }
     return fingerprints;
+  }
+
+  private boolean isOwnLength(Statement statement) {
+    return statement.kind().equals(SavedLengths.KIND)
+        && context.getSelf().equals(statement.getSignerId());
   }
 
   private boolean hasSameStatements(ChannelPeer peer) {

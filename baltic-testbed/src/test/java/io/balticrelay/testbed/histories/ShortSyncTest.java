@@ -5,16 +5,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.balticrelay.node.BalticNode.SyncResult;
 import io.balticrelay.node.ChannelAccess;
 import io.balticrelay.node.ChannelOptions;
+import io.balticrelay.node.ChannelProgress;
 import io.balticrelay.node.Cursor;
 import io.balticrelay.node.PostReceipt;
 import io.balticrelay.node.RetentionPolicies;
 import io.balticrelay.node.Subscription;
 import io.balticrelay.protocol.channel.FetchPriority;
+import io.balticrelay.protocol.channel.SyncState;
+import io.balticrelay.protocol.sync.LastWriterWinsMap;
+import io.balticrelay.testbed.workload.AccessLink;
 import io.balticrelay.testbed.workload.Event;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -46,6 +51,10 @@ class ShortSyncTest extends PrivateChannelFixture {
 
   private PostReceipt postOpenText(Device author, String text) {
     return author.getNode().postMessage(OPEN_CHANNEL, text.getBytes(StandardCharsets.UTF_8));
+  }
+
+  private ChannelProgress getProgress(Device device, String name) {
+    return world.awaitResult(device.getNode().getStatus()).channels().get(name);
   }
 
   private long countOpenMessages(Device device) {
@@ -205,6 +214,116 @@ class ShortSyncTest extends PrivateChannelFixture {
     world.awaitResult(creator.getNode().addChannelMember(channel, member.credential));
     saveText(creator, "direct");
     creator.closeProcess();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shortSessionsKeepAChannelWithinItsLimit(boolean hasHeldMessages) {
+    long maxBytes = 8 << 20;
+    followOpenChannel();
+    if (hasHeldMessages) {
+      world.awaitResult(postOpenText(creator, "to hand over").saved());
+      world.runFor(5_000);
+    }
+    member.setDisconnected(true);
+    world.awaitResult(
+        member
+            .getNode()
+            .followChannel(OPEN_CHANNEL, ChannelOptions.DEFAULT.withMaxBytes(maxBytes)));
+    world.devices.forEach(device -> device.host.setLink(new AccessLink(1_000, 1_000, 1, 0)));
+    for (int sessionIndex = 0; sessionIndex < 20; sessionIndex++) {
+      List<byte[]> payloads = new ArrayList<>();
+      while (payloads.size() < 12) {
+        payloads.add(new byte[60_000]);
+        world.random.nextBytes(payloads.get(payloads.size() - 1));
+      }
+      world.awaitResult(creator.getNode().postAll(OPEN_CHANNEL, payloads).last().saved());
+      world.runFor(2_000);
+      assertThat(syncChannels(member).isComplete()).isTrue();
+      member.setDisconnected(true);
+    }
+    world.runFor(10_000);
+    assertThat(getProgress(member, OPEN_CHANNEL).budget().storedBytes())
+        .isLessThan(maxBytes * 9 / 8);
+  }
+
+  @Test
+  void syncIsIncompleteWhileAHeaderNamesAMissingSavedPost() throws IOException {
+    Device staleHolder = newcomer;
+    Device chatHolder = world.devices.get(0);
+    // Neither becomes a replica of the other's channel.
+    world.awaitResult(staleHolder.getNode().setMetered(true));
+    world.awaitResult(chatHolder.getNode().setMetered(true));
+    for (Device device : List.of(creator, member, staleHolder)) {
+      world.awaitResult(device.getNode().followChannel(OPEN_CHANNEL));
+    }
+    for (Device device : List.of(creator, member, chatHolder)) {
+      world.awaitResult(device.getNode().followChannel("chat"));
+    }
+    world.runFor(SETTLE_MILLIS);
+    member.setDisconnected(true);
+    staleHolder.setDisconnected(true);
+    chatHolder.setDisconnected(true);
+    List<Device> jobHolders = addDevices(2);
+    world.awaitResult(postOpenText(creator, "job").saved());
+    chatHolder.setDisconnected(false);
+    world.awaitResult(creator.getNode().postMessage("chat", new byte[1]).saved());
+    world.runFor(10_000);
+    jobHolders.forEach(Device::closeProcess);
+    List.of(creator, world.devices.get(1), world.devices.get(5)).forEach(Device::closeProcess);
+    staleHolder.setDisconnected(false);
+    world.runFor(SETTLE_MILLIS);
+    assertThat(getProgress(staleHolder, OPEN_CHANNEL).isCaughtUp()).isTrue();
+    assertThat(syncChannels(member).isCaughtUp()).isFalse();
+    assertThat(getProgress(member, OPEN_CHANNEL).syncState()).isEqualTo(SyncState.BEHIND);
+  }
+
+  private List<Device> addDevices(int deviceCount) throws IOException {
+    List<Device> devices = new ArrayList<>();
+    while (devices.size() < deviceCount) {
+      Device device = new Device(world, world.devices.size());
+      world.devices.add(device);
+      devices.add(device);
+      device.bringOnline();
+    }
+    world.runFor(SETTLE_MILLIS);
+    return devices;
+  }
+
+  @Test
+  void savedLengthsReachTheHoldersBeforeTheSyncCompletes() {
+    followOpenChannel();
+    world.devices.forEach(device -> world.awaitResult(device.getNode().followChannel("chat")));
+    world.runFor(SETTLE_MILLIS);
+    for (int sessionIndex = 0; sessionIndex < 2; sessionIndex++) {
+      member.setDisconnected(true);
+      world.awaitResult(postOpenText(member, "job").stored());
+      world.awaitResult(member.getNode().postMessage("chat", new byte[1]).stored());
+      assertThat(syncChannels(member).isComplete()).isTrue();
+      member.setDisconnected(true);
+      world.runFor(10_000);
+      assertThat(creator.getVirtualNode().listStatements("chat"))
+          .isNotEmpty()
+          .containsAll(member.getVirtualNode().listStatements("chat"));
+    }
+  }
+
+  @Test
+  void syncWaitsForADigestThatWasJustAttached() {
+    followOpenChannel();
+    for (Device device : world.devices) {
+      if (device != member) {
+        LastWriterWinsMap map = new LastWriterWinsMap(world::getTimeMillis);
+        map.put("gate", new byte[] {4});
+        world.awaitResult(device.getNode().attachDigest(OPEN_CHANNEL, map));
+      }
+    }
+    world.runFor(SETTLE_MILLIS);
+    LastWriterWinsMap map = new LastWriterWinsMap(world::getTimeMillis);
+    world.awaitResult(member.getNode().attachDigest(OPEN_CHANNEL, map));
+    assertThat(getProgress(member, OPEN_CHANNEL).isCaughtUp()).isFalse();
+    assertThat(syncChannels(member).isComplete()).isTrue();
+    assertThat(map.get("gate")).containsExactly(4);
   }
 
   @Test
