@@ -2,11 +2,13 @@ package io.balticrelay.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.balticrelay.cli.ProcessFleet.Result;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -79,6 +81,125 @@ class NotifyIT {
       fleet.runSuccessfully(command);
 
       assertThat(webhook.listIds()).containsAll(newIds);
+    }
+  }
+
+  @Test
+  void storesTheCursorOfANewEmptyLog() throws Exception {
+    try (ProcessFleet fleet = new ProcessFleet(directory);
+        WebhookServer webhook = new WebhookServer()) {
+      ProcessFleet.Node contact = fleet.startCrew();
+      ProcessFleet.Node laptop = fleet.startFollower("laptop", contact);
+      postText(contact, "old");
+      laptop.client().awaitMessages(ProcessFleet.CHANNEL, 1);
+      fleet.runSuccessfully(createOnceCommand(ProcessFleet.CHANNEL, webhook.getUrl()));
+      laptop.killProcess();
+      Files.move(directory.resolve("laptop").resolve("store"), directory.resolve("lost-store"));
+      startOfflineNode(fleet);
+
+      fleet.runSuccessfully(createOnceCommand(ProcessFleet.CHANNEL, webhook.getUrl()));
+
+      assertThat(webhook.bodies).singleElement().matches(body -> body.path("gap").asBoolean());
+      assertThat(findPositionFile()).content().startsWith("&cursor=");
+    }
+  }
+
+  @Test
+  void continuesWhileThePositionCannotBeWritten() throws Exception {
+    try (ProcessFleet fleet = new ProcessFleet(directory);
+        WebhookServer webhook = new WebhookServer()) {
+      ProcessFleet.Node contact = fleet.startCrew();
+      fleet.startFollower("laptop", contact);
+      fleet.runSuccessfully(createOnceCommand(ProcessFleet.CHANNEL, webhook.getUrl()));
+      webhook.isRefusing = true;
+      startCommand(
+          fleet,
+          List.of(
+              "notify", "--data", "laptop", ProcessFleet.CHANNEL, "--webhook", webhook.getUrl()));
+      String firstId = postText(contact, "first");
+      TestClient.waitUntil("a request", () -> webhook.refusalCount.get() > 0);
+      Path positionFile = findPositionFile();
+      Files.delete(positionFile);
+      Files.createDirectories(positionFile.resolve("entry")); // No rename replaces this.
+      webhook.isRefusing = false;
+      TestClient.waitUntil("the first id", () -> webhook.listIds().contains(firstId));
+
+      String secondId = postText(contact, "second");
+
+      TestClient.waitUntil("the second id", () -> webhook.listIds().contains(secondId));
+      assertThat(webhook.listIds()).containsExactly(firstId, secondId);
+    }
+  }
+
+  @Test
+  void sendsTheCredentialsOfTheUrl() throws Exception {
+    try (ProcessFleet fleet = new ProcessFleet(directory);
+        WebhookServer webhook = new WebhookServer()) {
+      ProcessFleet.Node contact = fleet.startCrew();
+      ProcessFleet.Node laptop = fleet.startFollower("laptop", contact);
+      String[] command =
+          createOnceCommand(
+              ProcessFleet.CHANNEL, webhook.getUrl().replace("//", "//push:a+b%40c@"));
+      fleet.runSuccessfully(command);
+      postText(contact, "new");
+      laptop.client().awaitMessages(ProcessFleet.CHANNEL, 1);
+
+      fleet.runSuccessfully(command);
+
+      assertThat(webhook.authorization)
+          .isEqualTo(
+              "Basic "
+                  + Base64.getEncoder()
+                      .encodeToString("push:a+b@c".getBytes(StandardCharsets.UTF_8)));
+    }
+  }
+
+  @Test
+  void acceptsAHostNameWithAnUnderscore() throws Exception {
+    try (ProcessFleet fleet = new ProcessFleet(directory)) {
+      startOfflineNode(fleet);
+
+      // The channel is empty, so the name is never resolved.
+      Result result =
+          fleet.runCommand(
+              createOnceCommand(ProcessFleet.CHANNEL, "http://stack_push.invalid/crew"));
+
+      assertThat(result.exitCode()).as(result.error()).isZero();
+    }
+  }
+
+  @Test
+  void failsInAPrivateChannelThatTheDeviceCannotRead() throws Exception {
+    try (ProcessFleet fleet = new ProcessFleet(directory);
+        WebhookServer webhook = new WebhookServer()) {
+      fleet.startNode("owner", "--offline");
+      String creation =
+          fleet.runSuccessfully(
+              "channel", "create", "hr", "--private", "--data", "owner", "--json");
+      String channel = TestClient.parseJson(creation).path("channel").asText();
+      fleet.startNode("laptop", "--offline", "--follow", channel);
+
+      Result result = fleet.runCommand(createOnceCommand(channel, webhook.getUrl()));
+
+      assertThat(result.exitCode()).isEqualTo(1);
+      assertThat(result.error()).contains(channel + ": ");
+    }
+  }
+
+  private static ProcessFleet.Node startOfflineNode(ProcessFleet fleet) throws Exception {
+    return fleet.startNode("laptop", "--offline", "--follow", ProcessFleet.CHANNEL);
+  }
+
+  private static String[] createOnceCommand(String channel, String url) {
+    return new String[] {"notify", "--data", "laptop", channel, "--once", "--webhook", url};
+  }
+
+  private Path findPositionFile() throws IOException {
+    try (Stream<Path> files = Files.list(directory.resolve("laptop/identity"))) {
+      return files
+          .filter(file -> file.getFileName().toString().startsWith("notify-"))
+          .findFirst()
+          .orElseThrow();
     }
   }
 

@@ -15,6 +15,7 @@ final class WebhookServer implements AutoCloseable {
   final List<JsonNode> bodies = new CopyOnWriteArrayList<>();
   final AtomicInteger refusalCount = new AtomicInteger();
   volatile boolean isRefusing;
+  volatile String authorization;
   private final HttpServer server;
 
   WebhookServer() throws IOException {
@@ -24,6 +25,7 @@ final class WebhookServer implements AutoCloseable {
         exchange -> {
           String body =
               new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8);
+          authorization = exchange.getRequestHeaders().getFirst("Authorization");
           boolean isAccepted = !isRefusing;
           if (isAccepted) {
             bodies.add(TestClient.parseJson(body));

@@ -95,6 +95,8 @@ public final class Chat {
   }
 
   private synchronized void openConversation() {
+    // This waits for a rebuild of the index, during which messageCount is 0.
+    node.getHistoryFloor(channel).join();
     // The offset is taken before the page is read, so that no message falls between the two.
     ChannelProgress progress = node.getStatus().join().channels().get(channel);
     printNextPage();

@@ -5,18 +5,16 @@ import io.balticrelay.cli.console.ExitCodes;
 import io.balticrelay.cli.http.Json;
 import io.balticrelay.node.ChannelNames;
 import io.balticrelay.node.identity.DeviceIdentity;
+import io.balticrelay.protocol.port.StoreException;
 import io.balticrelay.store.file.DurableFiles;
 import java.io.IOException;
-import java.io.OutputStream;
-import java.net.HttpURLConnection;
-import java.net.URI;
-import java.net.URL;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -45,7 +43,6 @@ public final class NotifyCommand implements Callable<Integer> {
   private static final int MAX_BATCH_COUNT = 100;
   private static final int MIN_RETRY_MILLIS = 250;
   private static final int MAX_RETRY_MILLIS = 30_000;
-  private static final int WEBHOOK_TIMEOUT_MILLIS = 10_000;
 
   @Mixin DataOption data = new DataOption();
   @Mixin JsonOption json = new JsonOption();
@@ -57,7 +54,7 @@ public final class NotifyCommand implements Callable<Integer> {
       names = "--webhook",
       required = true,
       paramLabel = "URL",
-      description = "An http or https URL.")
+      description = "An http or https URL. USER:PASSWORD@ in it is sent as Basic authentication.")
   String webhook = "";
 
   @Option(
@@ -72,7 +69,7 @@ public final class NotifyCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    URL url = parseWebhook();
+    Webhook target = Webhook.parseUrl(webhook);
     // Fails unless the node runs and follows the channel.
     ApiClient.forDataDirectory(data.directory)
         .sendRequest("GET", ApiClient.getChannelPath(channel) + "/floor");
@@ -82,7 +79,15 @@ public final class NotifyCommand implements Callable<Integer> {
     position = Files.readString(getPositionFile());
     while (true) {
       try {
-        if (!reportMessages(url) && isOnce) {
+        Optional<String> accessProblem =
+            StatusChecks.checkAccess(channel, readProgress()).map(Finding::message);
+        if (!isOnce) {
+          accessProblem.ifPresent(problem -> System.err.println("baltic: " + problem));
+        }
+        if (!reportMessages(target) && isOnce) {
+          if (accessProblem.isPresent()) {
+            throw new IOException(accessProblem.get());
+          }
           return ExitCodes.SUCCESS;
         }
       } catch (IOException e) {
@@ -96,19 +101,9 @@ public final class NotifyCommand implements Callable<Integer> {
     }
   }
 
-  private URL parseWebhook() throws IOException {
-    URI uri = URI.create(webhook);
-    if (uri.getHost() == null
-        || !List.of("http", "https").contains(String.valueOf(uri.getScheme()))) {
-      throw new IllegalArgumentException(
-          "--webhook must be an http or https URL, got '" + webhook + "'");
-    }
-    return uri.toURL();
-  }
-
   /** Unlike an offset, a cursor is refused once the store has other messages before it. */
   private @Nullable String findEndCursor() throws IOException {
-    long endOffset = readMessageCount();
+    long endOffset = readProgress().path("messageCount").asLong();
     String cursor =
         endOffset > 1
             ? readLastCursor(
@@ -144,16 +139,13 @@ public final class NotifyCommand implements Callable<Integer> {
     return ApiClient.forDataDirectory(data.directory).openStream(path + start, false);
   }
 
-  private long readMessageCount() throws IOException {
+  private JsonNode readProgress() throws IOException {
     JsonNode channels = ApiClient.forDataDirectory(data.directory).getStatus().path("channels");
-    return channels
-        .path(channels.has(channel) ? channel : ChannelNames.normalizeName(channel))
-        .path("messageCount")
-        .asLong();
+    return channels.path(channels.has(channel) ? channel : ChannelNames.normalizeName(channel));
   }
 
   /** Reports one response of the stream. Returns false if that has not advanced the position. */
-  private boolean reportMessages(URL url) throws IOException {
+  private boolean reportMessages(Webhook target) throws IOException {
     String startPosition = position;
     try (ApiClient.StreamResponse response = openStream(position, !isOnce)) {
       LineReader input = new LineReader(response.body());
@@ -169,48 +161,44 @@ public final class NotifyCommand implements Callable<Integer> {
         }
         if (!ids.isEmpty()
             && (!isOpen || ids.size() == MAX_BATCH_COUNT || !input.hasBufferedLine())) {
-          postNotification(url, ids, false);
-          storePosition(ApiClient.formatParameter("cursor", cursor));
+          postNotification(target, ids, false);
+          advancePosition(cursor);
           ids.clear();
         }
       }
     } catch (ApiClient.GoneException e) {
       // Without a cursor the store was replaced, and any of its messages may be unreported.
-      postNotification(url, List.of(), true);
-      storePosition(ApiClient.formatParameter("cursor", e.getResumeCursor()));
+      // A read from the start reports no later gap, so the start's cursor is taken first.
+      String cursor = e.getResumeCursor() == null ? readLastCursor("", 0) : e.getResumeCursor();
+      postNotification(target, List.of(), true);
+      advancePosition(cursor);
     }
     return !position.equals(startPosition);
   }
 
-  private void postNotification(URL url, List<String> ids, boolean isGap) throws IOException {
+  private void postNotification(Webhook target, List<String> ids, boolean isGap)
+      throws IOException {
     Map<String, Object> body = Json.createObject("ids", ids, "gap", isGap);
-    HttpURLConnection request = (HttpURLConnection) url.openConnection();
-    request.setInstanceFollowRedirects(false);
-    request.setConnectTimeout(WEBHOOK_TIMEOUT_MILLIS);
-    request.setReadTimeout(WEBHOOK_TIMEOUT_MILLIS);
-    request.setRequestProperty("Content-Type", "application/json");
-    request.setDoOutput(true);
-    int status;
-    try {
-      try (OutputStream output = request.getOutputStream()) {
-        output.write(Json.encodeValue(body).getBytes(StandardCharsets.UTF_8));
-      }
-      status = request.getResponseCode();
-    } catch (IOException e) {
-      throw new IOException("the webhook has failed: " + e.getMessage(), e);
-    } finally {
-      request.disconnect();
-    }
-    if (status / 100 != 2) {
-      throw new IOException("the webhook has answered with HTTP " + status);
-    }
+    target.postJson(Json.encodeValue(body));
     retryMillis = MIN_RETRY_MILLIS;
     json.printResult(isGap ? "reported a gap" : "reported " + ids.size() + " messages", body);
   }
 
+  /** After a failed write, the next one catches up. A restart before that only repeats ids. */
+  private void advancePosition(@Nullable String cursor) {
+    position = ApiClient.formatParameter("cursor", cursor);
+    try {
+      storePosition(position);
+    } catch (StoreException e) {
+      if (isOnce) {
+        throw e;
+      }
+      System.err.println("baltic: " + e.getMessage() + "; a restart can repeat notifications");
+    }
+  }
+
   private void storePosition(String newPosition) {
     DurableFiles.replaceFile(getPositionFile(), newPosition.getBytes(StandardCharsets.UTF_8));
-    position = newPosition;
   }
 
   /** It outlasts the store, so that the loss of that is reported as a gap. */

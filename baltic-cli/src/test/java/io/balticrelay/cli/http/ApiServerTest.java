@@ -590,6 +590,14 @@ class ApiServerTest {
   }
 
   @Test
+  void asksAProxyNotToBufferAFollowedStream() throws IOException {
+    assertThat(
+            readUntilClosed(
+                "HEAD /v1/channels/empty/messages?follow=true HTTP/1.1\r\n" + HEADERS + "\r\n"))
+        .containsIgnoringCase("X-Accel-Buffering: no");
+  }
+
+  @Test
   void resetsAnIncompleteStreamWithoutChunks() throws IOException {
     ApiServer otherServer =
         ApiServer.start(
