@@ -55,8 +55,8 @@ final class DependencyAuditor {
   /** For each channel, the next message that will be signed. */
   private final Map<ChannelId, SequenceBound> nextBounds = new HashMap<>();
 
-  /** The sequence numbers of the messages that have replaced drafts, by the draft's tag. */
-  private final Map<Integer, Long> replacingSequences = new LinkedHashMap<>();
+  /** The sequence numbers of the messages that have replaced drafts. */
+  private final Map<PostReference, Long> replacingSequences = new LinkedHashMap<>();
 
   /** The saved lengths that peers have revealed, until their channel takes them as evidence. */
   private final Map<ChannelId, Long> revealedLengths = new TreeMap<>();
@@ -145,7 +145,7 @@ final class DependencyAuditor {
     if (dependencies != null
         && entry != null
         && entry.dependency().sequence() <= sequence
-        && !replacingSequences.containsKey(post.getTag())) {
+        && !replacingSequences.containsKey(new PostReference(channel, post.getTag()))) {
       dependencies.remove(post.getTag());
       storedValue.markDirty();
     }
@@ -280,8 +280,8 @@ final class DependencyAuditor {
    * Records that a retry after the loss of the outbox has turned out to be in the feed, which then
    * ended at {@code sequence}. Later posts may already name the draft, and must follow that end.
    */
-  void recordReplacedDraft(Post draft, long sequence) {
-    replacingSequences.put(draft.getTag(), sequence);
+  void recordReplacedDraft(ChannelId channel, Post draft, long sequence) {
+    replacingSequences.put(new PostReference(channel, draft.getTag()), sequence);
     BoundedCollections.evictEldest(replacingSequences, MAX_UNRESOLVED_COUNT);
   }
 
@@ -294,7 +294,7 @@ final class DependencyAuditor {
     }
     List<Dependency> replaced = new ArrayList<>();
     for (int tag : new ArrayList<>(dependencies.keySet())) {
-      Long sequence = replacingSequences.remove(tag);
+      Long sequence = replacingSequences.remove(new PostReference(channel, tag));
       if (sequence != null) {
         replaced.add(new Dependency(channel, sequence + 1, tag));
       }

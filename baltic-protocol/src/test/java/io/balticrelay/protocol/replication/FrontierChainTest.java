@@ -33,6 +33,22 @@ class FrontierChainTest {
         .containsExactly(UNSAVED, SAVED);
   }
 
+  /** Release 0.2.0 has stored such drafts. */
+  @Test
+  void keepsDependencyWhoseTagAPredecessorNamesInAnotherChannel() {
+    Dependency sameTag = SAVED.withChannel(UNSAVED.channel());
+    FrontierChain chain =
+        new FrontierChain(
+            CHAT, PrivacyPolicy.NONE, new MemberId(1), List.of(createHeader(List.of(SAVED), List.of())));
+    Post draft = new Post(1, createHeader(List.of(sameTag), List.of(sameTag)), ByteBuffer.allocate(0));
+
+    MessageHeader first = chain.appendDraft(draft, named -> false, named -> false).header();
+    MessageHeader second = chain.appendDraft(draft, named -> false, named -> false).header();
+
+    assertThat(first.dependencies()).containsExactly(sameTag);
+    assertThat(HeaderExtension.getSavedInheritedDependencies(second)).containsExactly(SAVED);
+  }
+
   private static MessageHeader appendAfter(MessageHeader predecessor, boolean isSavedNow) {
     Post draft = new Post(1, createHeader(List.of(), List.of()), ByteBuffer.allocate(0));
     return new FrontierChain(CHAT, PrivacyPolicy.NONE, new MemberId(1), List.of(predecessor))
