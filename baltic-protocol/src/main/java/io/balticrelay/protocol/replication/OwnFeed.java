@@ -22,6 +22,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** This device's feed in one channel: completes the headers of posts, signs and appends them. */
@@ -125,6 +126,24 @@ final class OwnFeed {
         channel.getId(), channel.getContext().getPrivacyPolicy(), self, headers);
   }
 
+  /** Returns the chain that the first drafts continue on {@code branch}. */
+  FrontierChain createFrontierChain(DraftBranch branch) {
+    List<@Nullable MessageHeader> headers = new ArrayList<>();
+    headers.add(readParentHeader(branch));
+    branch.mergedHeads().forEach(head -> headers.add(readHeader(head)));
+    return new FrontierChain(
+        channel.getId(), channel.getContext().getPrivacyPolicy(), self, headers);
+  }
+
+  private @Nullable MessageHeader readParentHeader(DraftBranch branch) {
+    return log.contains(branch.parent()) ? readHeader(branch.parent()) : null;
+  }
+
+  private @Nullable MessageHeader readHeader(FeedPosition position) {
+    Post post = log.readPost(position);
+    return post == null ? null : post.header();
+  }
+
   void onLogDamaged() {
     heads.clear();
   }
@@ -134,9 +153,19 @@ final class OwnFeed {
    * depends on the heads of all other branches.
    *
    * @param newest the header with the highest clock that the device knows in the channel
+   * @param branch null to extend the feed's end
    * @return null if the store has failed
    */
-  @Nullable VerifiedRange appendPosts(List<Post> drafts, @Nullable MessageHeader newest) {
+  @Nullable VerifiedRange appendPosts(
+      List<Post> drafts, @Nullable MessageHeader newest, @Nullable DraftBranch branch) {
+    if (branch != null) {
+      try {
+        return appendBranch(drafts, branch);
+      } catch (StoreException e) {
+        channel.getContext().incrementCounter(Counter.STORE_FAILURES);
+        return null;
+      }
+    }
     if (drafts.get(0).header() == null && lastAppended == null) {
       lastAppended = findUntimedHead();
     }
@@ -152,15 +181,10 @@ final class OwnFeed {
     for (Head known : heads.values()) {
       clock = Math.max(clock, known.clock);
     }
-    List<Post> posts = new ArrayList<>();
+    List<Post> posts;
     try {
       addPrunedBranches(head, branches);
-      for (Post draft : drafts) {
-        MessageHeader header =
-            completeHeader(draft, previous, clock, posts.isEmpty() ? branches : List.of());
-        clock = header == null ? clock : header.clock();
-        posts.add(draft.withHeader(header));
-      }
+      posts = completePosts(drafts, previous, clock, branches);
     } catch (StoreException e) {
       channel.getContext().incrementCounter(Counter.STORE_FAILURES);
       return null;
@@ -179,6 +203,46 @@ final class OwnFeed {
         lastAppended,
         new Head(channel.getId(), lastAppended.sequence(), posts.get(posts.size() - 1)));
     return range;
+  }
+
+  /** The next post outside {@code branch} extends the longest branch, and merges the others. */
+  private @Nullable VerifiedRange appendBranch(List<Post> drafts, DraftBranch branch) {
+    Map<FeedPosition, Dependency> merged = findUnmergedHeads(null);
+    merged.keySet().retainAll(branch.mergedHeads());
+    MessageHeader parentHeader = readParentHeader(branch);
+    long clock = parentHeader == null ? 0 : parentHeader.clock();
+    for (FeedPosition head : merged.keySet()) {
+      clock = Math.max(clock, Objects.requireNonNull(heads.get(head)).clock);
+    }
+    boolean isParentHeld = log.contains(branch.parent());
+    FeedPosition head = heads.containsKey(branch.parent()) ? branch.parent() : null;
+    VerifiedRange range =
+        signPosts(
+            branch.getFirstSequence(),
+            branch.parentHash(),
+            !isParentHeld,
+            completePosts(drafts, head, clock, new ArrayList<>(merged.values())));
+    if (channel.appendRange(range) != ChannelLog.AppendResult.APPENDED) {
+      return null;
+    }
+    lastAppended = null;
+    return range;
+  }
+
+  private List<Post> completePosts(
+      List<Post> drafts,
+      @Nullable FeedPosition head,
+      long previousClock,
+      List<Dependency> branches) {
+    List<Post> posts = new ArrayList<>();
+    long clock = previousClock;
+    for (Post draft : drafts) {
+      MessageHeader header =
+          completeHeader(draft, head, clock, posts.isEmpty() ? branches : List.of());
+      clock = header == null ? clock : header.clock();
+      posts.add(draft.withHeader(header));
+    }
+    return posts;
   }
 
   /**
@@ -317,12 +381,16 @@ final class OwnFeed {
       channel.getContext().incrementCounter(Counter.STORE_FAILURES);
       return null;
     }
+    return signPosts(getNextSequence(), previousHash, head == null, posts);
+  }
+
+  private VerifiedRange signPosts(
+      long firstSequence, Hash previousHash, boolean needsCredential, List<Post> posts) {
     Authenticator authenticator = channel.getContext().getAuthenticator();
-    long firstSequence = getNextSequence();
     VerifiedRange signed =
         authenticator.signPosts(channel.getId(), firstSequence, previousHash, posts);
     byte[] signature = signed.range().signature();
-    Credential credential = head == null ? authenticator.getCredential() : null;
+    Credential credential = needsCredential ? authenticator.getCredential() : null;
     return new VerifiedRange(
         new MessageRange(self, firstSequence, previousHash, credential, posts, signature)
             .encodeRange(),

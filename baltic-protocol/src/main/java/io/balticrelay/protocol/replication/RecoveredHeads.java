@@ -110,6 +110,11 @@ final class RecoveredHeads {
     }
   }
 
+  boolean isBranchEnd(ChannelId channel, FeedPosition position) {
+    return headsByChannel.getOrDefault(channel, List.of()).stream()
+        .anyMatch(head -> head.rangeEnd().equals(position));
+  }
+
   List<Dependency> getHeads(ChannelId channel) {
     List<Dependency> dependencies = new ArrayList<>();
     headsByChannel

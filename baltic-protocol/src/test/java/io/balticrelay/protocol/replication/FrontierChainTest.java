@@ -39,8 +39,12 @@ class FrontierChainTest {
     Dependency sameTag = SAVED.withChannel(UNSAVED.channel());
     FrontierChain chain =
         new FrontierChain(
-            CHAT, PrivacyPolicy.NONE, new MemberId(1), List.of(createHeader(List.of(SAVED), List.of())));
-    Post draft = new Post(1, createHeader(List.of(sameTag), List.of(sameTag)), ByteBuffer.allocate(0));
+            CHAT,
+            PrivacyPolicy.NONE,
+            new MemberId(1),
+            List.of(createHeader(List.of(SAVED), List.of())));
+    Post draft =
+        new Post(1, createHeader(List.of(sameTag), List.of(sameTag)), ByteBuffer.allocate(0));
 
     MessageHeader first = chain.appendDraft(draft, named -> false, named -> false).header();
     MessageHeader second = chain.appendDraft(draft, named -> false, named -> false).header();
