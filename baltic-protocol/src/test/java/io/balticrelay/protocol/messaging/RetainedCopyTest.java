@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.balticrelay.protocol.channel.FetchPriority;
 import io.balticrelay.protocol.channel.Statement;
+import io.balticrelay.protocol.channel.SyncState;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.DeviceClass;
 import io.balticrelay.protocol.message.VerifiedRange;
+import io.balticrelay.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -54,9 +56,18 @@ class RetainedCopyTest extends RetentionFleet {
     assertRecruitsGetAllMessages(author);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = false)
-  void retiringDeviceCopiesMessagesBelowAFloorThatItHasTakenFromPeers(boolean areRecruitsLinked) {
+  @Test
+  void retiringDeviceCopiesMessagesBelowAFloorThatItHasTakenFromPeers() {
+    assertSupersededBranchIsCopied(false);
+  }
+
+  @Test
+  @ExpectedFailure("a recruit that has taken the peers' floor refuses without fetching the branch")
+  void recruitWithThePeersFloorFetchesTheMessagesBelowIt() {
+    assertSupersededBranchIsCopied(true);
+  }
+
+  private void assertSupersededBranchIsCopied(boolean areRecruitsLinked) {
     FakeDevice holder = createSupersededBranch();
     List<Long> postIds = holder.getLog().getPostIds();
     List<FakeDevice> phones = fleet.addBystanders(3, DeviceClass.PHONE);
@@ -68,6 +79,19 @@ class RetainedCopyTest extends RetentionFleet {
 
     assertThat(holder.service.listUnconfirmedLogs()).isEmpty();
     assertThat(phones).allMatch(phone -> phone.getLog().getPostIds().containsAll(postIds));
+  }
+
+  @Test
+  @ExpectedFailure("no comparison offers a branch below a floor from peers")
+  void newFollowerGetsMessagesBelowAFloorThatTheirHolderHasTakenFromPeers() {
+    FakeDevice holder = createSupersededBranch();
+
+    FakeDevice phone = addLinkedPhone();
+    fleet.linkDevices(phone, holder);
+    fleet.advanceTime(30_000);
+
+    assertThat(phone.getLog().getPostIds()).hasSameElementsAs(holder.getLog().getPostIds());
+    assertThat(phone.getStatus().syncState()).isEqualTo(SyncState.CURRENT);
   }
 
   /** Returns the only holder of three posts. It lacks their successor, and retention is off. */
