@@ -39,6 +39,7 @@ final class AttachmentSaver implements HolderExchange.Host {
   private final NodeContext context;
   private final AttachmentTable table;
   private final HolderTable holders;
+  private final HoldingPeriods periods;
   private final Downloads downloads;
   private final Predicate<ChannelId> isLimited;
   private final ReplacementDelays delays;
@@ -72,6 +73,7 @@ final class AttachmentSaver implements HolderExchange.Host {
     this.context = context;
     this.table = table;
     this.holders = holders;
+    this.periods = periods;
     this.downloads = downloads;
     this.isLimited = isLimited;
     exchange = new HolderExchange(context, table, holders, periods, this);
@@ -157,7 +159,7 @@ final class AttachmentSaver implements HolderExchange.Host {
           getList(id).holders().stream()
               .filter(holder -> holder.compareTo(context.getSelf()) < 0)
               .count();
-      delays.setDelay(id, (int) rank);
+      delays.setDelay(id, (int) rank, periods.hasStarted(id));
     }
   }
 

@@ -135,7 +135,7 @@ final class HolderExchange {
 
   /**
    * Returns whether {@code list} counts on a copy or a record that this device has lost or handed
-   * over. What may have expired is not lost, or the copies would renew one another forever.
+   * over. What has expired is not lost, or the copies would renew one another forever.
    */
   private boolean isNamedWrongly(AttachmentId id, HolderList list) {
     boolean isHolder = list.holders().contains(context.getSelf());
@@ -147,7 +147,7 @@ final class HolderExchange {
             || (context.getSelf().equals(list.author())
                 && !holders.wasSaved(id)
                 && !table.isDurable(id));
-    return lacksState && (holders.findList(id) != null || !periods.hasExpiredAny(id.channel()));
+    return lacksState && (holders.findList(id) != null || !periods.hasExpired(id));
   }
 
   /**

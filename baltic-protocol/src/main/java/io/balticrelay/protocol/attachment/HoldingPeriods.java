@@ -27,24 +27,30 @@ import java.util.stream.Collectors;
  * Since when a device has held each attachment of a channel with a retention period. Each pruning
  * run records the attachments that have no record, and each receipt removes its attachment from the
  * records. A period thus starts no earlier than the policy and the last receipt, and the loss of a
- * record only starts it again.
+ * record only starts it again. An expiry leaves a <i>tombstone</i>, which distinguishes it from a
+ * loss.
  */
 final class HoldingPeriods {
   private static final String KEY_PREFIX = "attachment-holding/";
-  private static final String EXPIRY_KEY_PREFIX = "attachment-expired/";
+  private static final String TOMBSTONE_KEY_PREFIX = "attachment-expired/";
+
+  /** A tombstone outlasts the other holders' periods, which may have started later. */
+  private static final int TOMBSTONE_PERIOD_COUNT = 3;
 
   /** A receipt rewrites one record, and a state value has at most 1 MiB. */
   private static final int MAX_RECORD_ID_COUNT = 1_024;
 
   private final NodeContext context;
 
-  /** For the channels with a receipt since their last run: the record key of each hash prefix. */
+  /** The record key of each hash prefix, for the channels that were used since their last run. */
   private final Map<ChannelId, Map<Long, String>> recordKeysByChannel = new HashMap<>();
 
   /** The attachments with a receipt since the start of the last run. */
   private final Set<AttachmentId> restartedIds = new HashSet<>();
 
-  private final Set<ChannelId> expiredChannels = new HashSet<>();
+  /** The hash prefixes in the tombstones, for the channels that were used since their last run. */
+  private final Map<ChannelId, Set<Long>> expiredPrefixesByChannel = new HashMap<>();
+
   private long removalCount;
   private long syncedRemovalCount;
 
@@ -73,6 +79,7 @@ final class HoldingPeriods {
       Collection<AttachmentId> ids,
       Consumer<AttachmentId> deleter) {
     recordKeysByChannel.remove(channel);
+    expiredPrefixesByChannel.remove(channel);
     Map<Long, AttachmentId> unrecordedIds = new LinkedHashMap<>();
     ids.stream()
         .filter(id -> !restartedIds.contains(id))
@@ -87,10 +94,11 @@ final class HoldingPeriods {
       if (heldIds.isEmpty() || run.getMillisSince(record.getTime()) >= periodMillis) {
         // First, so that a full disk has space for the removal of the record.
         heldIds.forEach(deleter);
-        if (!heldIds.isEmpty() && expiredChannels.add(channel)) {
-          getState().writeValue(EXPIRY_KEY_PREFIX + channel, new byte[] {1});
-        }
         getState().removeValue(key);
+        addRecords(
+            getTombstoneKeyPrefix(channel),
+            run.getTime(),
+            heldIds.stream().map(id -> id.hash().word0()).collect(Collectors.toList()));
         continue;
       }
       ByteString time = run.limitTime(record.getTime());
@@ -98,39 +106,52 @@ final class HoldingPeriods {
         getState().writeValue(key, record.toBuilder().setTime(time).build().toByteArray());
       }
     }
-    List<Long> prefixes = new ArrayList<>(unrecordedIds.keySet());
-    for (int index = 0; index < prefixes.size(); index += MAX_RECORD_ID_COUNT) {
-      int endIndex = Math.min(prefixes.size(), index + MAX_RECORD_ID_COUNT);
-      addRecord(channel, run.getTime(), prefixes.subList(index, endIndex));
+    addRecords(getKeyPrefix(channel), run.getTime(), new ArrayList<>(unrecordedIds.keySet()));
+    for (String key : getState().listKeys(getTombstoneKeyPrefix(channel))) {
+      HoldingRecord record = readRecord(key);
+      if (record.getHashPrefixesCount() == 0
+          || run.getMillisSince(record.getTime()) / TOMBSTONE_PERIOD_COUNT >= periodMillis) {
+        getState().removeValue(key);
+      }
     }
     context.requestSync();
   }
 
-  /** Returns whether retention has deleted any attachment of {@code channel} from this store. */
-  boolean hasExpiredAny(ChannelId channel) {
-    context.tryStoreOperation(
-        () -> {
-          if (getState().readValue(EXPIRY_KEY_PREFIX + channel) != null) {
-            expiredChannels.add(channel);
-          }
-        });
-    return expiredChannels.contains(channel);
+  /** Returns whether retention has recently deleted {@code id}, or that is unknown. */
+  boolean hasExpired(AttachmentId id) {
+    try {
+      return expiredPrefixesByChannel
+          .computeIfAbsent(id.channel(), this::readExpiredPrefixes)
+          .contains(id.hash().word0());
+    } catch (StoreException e) {
+      context.incrementCounter(Counter.STORE_FAILURES);
+      return true;
+    }
   }
 
-  private void addRecord(ChannelId channel, ByteString time, List<Long> prefixes) {
-    long number = prefixes.get(0);
-    while (getState().readValue(getKeyPrefix(channel) + Identifiers.formatHex(number)) != null) {
-      number++;
+  private Set<Long> readExpiredPrefixes(ChannelId channel) {
+    Set<Long> prefixes = new HashSet<>();
+    for (String key : getState().listKeys(getTombstoneKeyPrefix(channel))) {
+      prefixes.addAll(readRecord(key).getHashPrefixesList());
     }
-    getState()
-        .writeValue(
-            getKeyPrefix(channel) + Identifiers.formatHex(number),
-            HoldingRecord.newBuilder()
-                .setTime(time)
-                .addAllHashPrefixes(prefixes)
-                .setFollowsReceipts(true)
-                .build()
-                .toByteArray());
+    return prefixes;
+  }
+
+  private void addRecords(String keyPrefix, ByteString time, List<Long> prefixes) {
+    for (int index = 0; index < prefixes.size(); index += MAX_RECORD_ID_COUNT) {
+      long number = prefixes.get(index);
+      while (getState().readValue(keyPrefix + Identifiers.formatHex(number)) != null) {
+        number++;
+      }
+      int endIndex = Math.min(prefixes.size(), index + MAX_RECORD_ID_COUNT);
+      HoldingRecord record =
+          HoldingRecord.newBuilder()
+              .setTime(time)
+              .addAllHashPrefixes(prefixes.subList(index, endIndex))
+              .setFollowsReceipts(true)
+              .build();
+      getState().writeValue(keyPrefix + Identifiers.formatHex(number), record.toByteArray());
+    }
   }
 
   /** Ends the period of {@code id}. Runs {@code callback}, now or later, once that is durable. */
@@ -158,8 +179,7 @@ final class HoldingPeriods {
   }
 
   private void removeFromRecord(AttachmentId id) {
-    Map<Long, String> recordKeys =
-        recordKeysByChannel.computeIfAbsent(id.channel(), this::readRecordKeys);
+    Map<Long, String> recordKeys = getRecordKeys(id.channel());
     Long prefix = id.hash().word0();
     String key = recordKeys.get(prefix);
     if (key != null) {
@@ -177,6 +197,20 @@ final class HoldingPeriods {
                   .toByteArray());
       recordKeys.remove(prefix);
     }
+  }
+
+  /** Returns whether a period of {@code id} has started, and so may have ended. */
+  boolean hasStarted(AttachmentId id) {
+    try {
+      return getRecordKeys(id.channel()).containsKey(id.hash().word0());
+    } catch (StoreException e) {
+      context.incrementCounter(Counter.STORE_FAILURES);
+      return false;
+    }
+  }
+
+  private Map<Long, String> getRecordKeys(ChannelId channel) {
+    return recordKeysByChannel.computeIfAbsent(channel, this::readRecordKeys);
   }
 
   private Map<Long, String> readRecordKeys(ChannelId channel) {
@@ -200,6 +234,10 @@ final class HoldingPeriods {
 
   private static String getKeyPrefix(ChannelId channel) {
     return KEY_PREFIX + channel + "/";
+  }
+
+  private static String getTombstoneKeyPrefix(ChannelId channel) {
+    return TOMBSTONE_KEY_PREFIX + channel + "/";
   }
 
   private StateStore getState() {

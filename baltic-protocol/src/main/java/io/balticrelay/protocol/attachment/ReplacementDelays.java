@@ -19,6 +19,10 @@ import java.util.function.Consumer;
 final class ReplacementDelays {
   private static final int FIRST_DELAY_MILLIS = 10_000;
   private static final int RANK_DELAY_MILLIS = 30_000;
+
+  /** Lets the first pruning run of a returning device end, since a new holder has a new period. */
+  private static final int PRUNING_DELAY_MILLIS = 30_000;
+
   private static final int POLL_MILLIS = 2_000;
 
   // Before its turn, a holder links to other holders of the channel, which may have a newer list.
@@ -39,13 +43,15 @@ final class ReplacementDelays {
   }
 
   /** Starts or adjusts the delay of {@code id}, for a device after {@code rank} other holders. */
-  void setDelay(AttachmentId id, int rank) {
+  void setDelay(AttachmentId id, int rank, boolean mayHaveExpired) {
     Delay delay = delays.get(id);
     delays.put(
         id,
         new Delay(
             delay == null ? context.getTimeMillis() : delay.startMillis(),
-            FIRST_DELAY_MILLIS + rank * RANK_DELAY_MILLIS));
+            FIRST_DELAY_MILLIS
+                + rank * RANK_DELAY_MILLIS
+                + (mayHaveExpired ? PRUNING_DELAY_MILLIS : 0)));
     timer.scheduleWithin(POLL_MILLIS);
   }
 

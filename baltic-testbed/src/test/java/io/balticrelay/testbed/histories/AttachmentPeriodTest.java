@@ -59,6 +59,21 @@ class AttachmentPeriodTest extends AttachmentHoldersFixture {
   }
 
   @Test
+  void holderThatReturnsAfterThePeriodDoesNotReplaceARevokedOne() throws IOException {
+    startDevices(6);
+    enableRetention();
+    Device revoked = awaitHolders(putContent(createContent(PHOTO_BYTES))).get(0);
+    world.runFor(5_000);
+    restartAfterHours(0, listBystanders(List.of()));
+    revokeDevice(revoked);
+    world.runFor(1_000);
+
+    restartAfterHours(48, listBystanders(List.of(revoked)));
+
+    assertThat(listPinningDevices()).isEmpty();
+  }
+
+  @Test
   void authorRetiresAfterItsDeletedAttachmentHasExpired() throws IOException {
     startDevices(6);
     enableRetention();

@@ -145,6 +145,24 @@ class AttachmentReplacementTest extends AttachmentHoldersFixture {
   }
 
   @Test
+  void holderThatIsRestoredAfterAnExpiryPinsALaterAttachmentAgain() throws IOException {
+    startDevices(4);
+    enableRetention();
+    Device holder = awaitHolders(putContent(createContent(1_000))).get(0);
+    restartAfterHours(0, world.devices);
+    restartAfterHours(25, world.devices);
+    assertThat(listPinningDevices()).isEmpty();
+    holder.writeBackup();
+    awaitHolders(putContent(createContent(2_000)));
+    holder.closeProcess();
+    holder.replaceStore(true);
+
+    holder.bringOnline();
+
+    runUntil(() -> listPinningDevices().contains(holder));
+  }
+
+  @Test
   void replacementsWithoutASourceDoNotDelayANewAttachment() throws IOException {
     startDevices(9);
     List<Device> holders =
