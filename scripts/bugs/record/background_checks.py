@@ -45,7 +45,7 @@ class BackgroundChecks:
         checker, disk = self._checker, event["disk"]
         unsaved_posts = [post for post, start, end in checker.unsaved_intervals[disk] if start < event["start"] and event["time"] < end]
         is_uncounted = not event["reply"]["caughtUp"] and checker.has_condition(event["node"], "disk_error", event["start"], event["time"])
-        if event["reply"]["unsavedCount"] < len(unsaved_posts) and not is_uncounted and not checker.precedes_power_loss(disk, event["time"], math.inf):
+        if event["reply"]["unsavedCount"] < len(unsaved_posts) and not is_uncounted:
             checker.report("sync_unsaved_count", f"{disk} at {event['time']}: {event['reply']}, expected at least {len(unsaved_posts)}, such as {unsaved_posts[0].key}")
 
     def _check_sync_claim(self, event: Event) -> None:

@@ -1,5 +1,6 @@
 package io.balticrelay.store;
 
+import io.balticrelay.store.UnsyncedWrites.WriteFault;
 import io.balticrelay.store.file.Disk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -8,8 +9,11 @@ import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
 import java.nio.channels.ReadableByteChannel;
 import java.nio.channels.WritableByteChannel;
+import java.nio.file.FileSystemException;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
 import java.util.function.Predicate;
 
 /**
@@ -28,7 +32,16 @@ final class ObservedDisk extends Disk {
 
   @Override
   public FileChannel openFile(Path path, OpenOption... options) throws IOException {
+    if (unsyncedWrites.getWriteFault() == WriteFault.READ_ONLY
+        && List.of(options).contains(StandardOpenOption.WRITE)) {
+      throw new FileSystemException(path.toString(), null, "Read-only file system");
+    }
     return new ObservedChannel(path, super.openFile(path, options));
+  }
+
+  @Override
+  public long readUsableBytes(Path directory) {
+    return unsyncedWrites.getWriteFault() == WriteFault.FULL ? 0 : super.readUsableBytes(directory);
   }
 
   @Override
@@ -66,14 +79,22 @@ final class ObservedDisk extends Disk {
 
     @Override
     public int write(ByteBuffer source, long position) throws IOException {
+      requireSpace();
       unsyncedWrites.recordWrite(path, file.size());
       return file.write(source, position);
     }
 
     @Override
     public int write(ByteBuffer source) throws IOException {
+      requireSpace();
       unsyncedWrites.recordWrite(path, file.size());
       return file.write(source);
+    }
+
+    private void requireSpace() throws IOException {
+      if (unsyncedWrites.getWriteFault() == WriteFault.FULL) {
+        throw new IOException("No space left on device");
+      }
     }
 
     @Override

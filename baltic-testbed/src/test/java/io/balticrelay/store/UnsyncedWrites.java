@@ -32,13 +32,30 @@ public final class UnsyncedWrites {
   private final Set<Path> syncedEntries = new HashSet<>();
 
   private long syncCount;
+  private WriteFault writeFault = WriteFault.NONE;
+
+  /** Why the file system refuses the store's writes. */
+  public enum WriteFault {
+    NONE,
+    FULL,
+    READ_ONLY
+  }
 
   public UnsyncedWrites(Path storeDirectory) {
     this.storeDirectory = storeDirectory;
   }
 
+  public WriteFault getWriteFault() {
+    return writeFault;
+  }
+
+  public void setWriteFault(WriteFault writeFault) {
+    this.writeFault = writeFault;
+  }
+
   public UnsyncedWrites copyWrites() {
     UnsyncedWrites copy = new UnsyncedWrites(storeDirectory);
+    copy.writeFault = writeFault;
     copy.syncedContents.putAll(syncedContents);
     copy.syncedEntries.addAll(syncedEntries);
     return copy;

@@ -191,7 +191,7 @@ final class SaveCoverage {
   private List<Suffix> findSuffixes() {
     List<Suffix> suffixes = new ArrayList<>();
     for (FeedPosition head : findUnsavedHeads()) {
-      long excludedSequence = findSavedSequence(head);
+      long excludedSequence = findRecordedSequence(head, findSavedSequence(head));
       for (FeedFloor floor : log.getFloors(context.getSelf())) {
         if (floor.sequence() < head.sequence()) {
           excludedSequence = Math.max(excludedSequence, floor.sequence());
@@ -221,6 +221,43 @@ final class SaveCoverage {
     return sequences.size() < Publisher.HOLDER_COUNT
         ? 0
         : sequences.get(Publisher.HOLDER_COUNT - 1);
+  }
+
+  /**
+   * Returns a sequence number from {@code savedSequence} up whose holders the outbox has. Damage
+   * can hide the messages that the watermark names, and leave their saved predecessors.
+   */
+  private long findRecordedSequence(FeedPosition head, long savedSequence) {
+    boolean isDamaged =
+        log.getDamagedFeedLength(context.getSelf()) > 0
+            && log.getHeads(context.getSelf()).size() == 1;
+    long lowSequence = savedSequence;
+    for (long highSequence = isDamaged ? head.sequence() : 0; lowSequence < highSequence; ) {
+      long sequence = (lowSequence + highSequence + 1) / 2;
+      if (hasRecordedHolders(head, sequence)) {
+        lowSequence = sequence;
+      } else {
+        highSequence = sequence - 1;
+      }
+    }
+    return lowSequence;
+  }
+
+  private boolean hasRecordedHolders(FeedPosition head, long sequence) {
+    try {
+      MessageRange range = log.readRange(head, sequence, sequence, 0);
+      List<MemberId> holders =
+          range == null
+              ? List.of()
+              : context
+                  .getStore()
+                  .getOutbox()
+                  .getHolders(channel.getId(), range.posts().get(0).id());
+      return holders.size() >= Publisher.HOLDER_COUNT
+          && holders.stream().noneMatch(context.getOverlay()::isRevoked);
+    } catch (StoreException e) {
+      return false;
+    }
   }
 
   /** Returns whether {@code position}, which the log holds, is {@code end} or a predecessor. */

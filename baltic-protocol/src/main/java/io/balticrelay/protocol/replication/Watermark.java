@@ -36,6 +36,9 @@ final class Watermark {
   /** The holders of recently saved messages and of each branch's head, oldest record first. */
   private final Map<FeedPosition, List<MemberId>> holdersByEnd = new LinkedHashMap<>();
 
+  /** The records that the value has before {@link #recordSaved} adds them here. */
+  private final Map<FeedPosition, List<MemberId>> writtenHolders = new LinkedHashMap<>(0);
+
   Watermark(Channel channel) {
     this.channel = channel;
     // The value of release 0.1.0 also starts with the length. Its position has a shorter hash.
@@ -71,6 +74,16 @@ final class Watermark {
     }
   }
 
+  /**
+   * Writes the records that {@link #recordSaved} gets after a sync, in place of those of the last
+   * call. Returns false if the disk refuses them.
+   */
+  boolean tryWriteHolders(Map<FeedPosition, List<MemberId>> holders) {
+    writtenHolders.clear();
+    writtenHolders.putAll(holders);
+    return storedValue.tryWrite();
+  }
+
   /** Takes {@code isAncestor}, which accepts the predecessors of {@code end}. */
   void recordSaved(FeedPosition end, List<MemberId> holders, Predicate<FeedPosition> isAncestor) {
     ChannelLog log = channel.getLog();
@@ -82,6 +95,7 @@ final class Watermark {
       position = end;
     }
     holdersByEnd.remove(end);
+    writtenHolders.remove(end);
     removeRedundantRecords(isAncestor, holders, heads);
     holdersByEnd.put(end, holders);
     raiseLength(end.sequence());
@@ -120,6 +134,7 @@ final class Watermark {
   /** The last entry sets {@link #position}. */
   private void writeTo(WireWriter writer) {
     holdersByEnd.forEach((end, holders) -> writeEntry(writer, end, holders));
+    writtenHolders.forEach((end, holders) -> writeEntry(writer, end, holders));
     writeEntry(writer, position, List.of());
   }
 

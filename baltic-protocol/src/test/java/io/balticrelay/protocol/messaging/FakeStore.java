@@ -187,6 +187,9 @@ final class FakeStore implements MessageStore, Outbox {
   }
 
   @Override
+  public void writeHolders(ChannelId channel, long postId, List<MemberId> holders) {}
+
+  @Override
   public void markSaved(ChannelId channel, long postId, List<MemberId> holders) {
     getPending(channel).remove(postId);
     holdersByPostId.put(postId, holders);

@@ -46,6 +46,10 @@ public final class DiskOutbox implements Outbox, CompactingLog.State, Closeable 
 
   private final Map<ChannelId, Map<Long, Post>> pendingPosts = new TreeMap<>();
   private final Map<ChannelId, NavigableSet<Long>> pendingPostIds = new HashMap<>();
+
+  /** The holders that the file has for pending posts. */
+  private final Map<PostKey, List<MemberId>> writtenHolders = new HashMap<>();
+
   private final StoreContext context;
   private final HolderTable holderTable;
   private final OutboxValues values = new OutboxValues(this::appendUpdate);
@@ -58,6 +62,8 @@ public final class DiskOutbox implements Outbox, CompactingLog.State, Closeable 
   private long erasedCount;
 
   private final CompactingLog log;
+
+  private record PostKey(ChannelId channel, long postId) {}
 
   public DiskOutbox(StoreContext context, HolderTable.LogPositions positions) throws IOException {
     this.context = context;
@@ -91,6 +97,7 @@ public final class DiskOutbox implements Outbox, CompactingLog.State, Closeable 
   @Override
   public void replacePost(ChannelId channel, Post post) {
     log.appendUpdate(encodeAdded(channel, post));
+    writtenHolders.remove(new PostKey(channel, post.id()));
     applyAdded(channel, post);
   }
 
@@ -145,8 +152,16 @@ public final class DiskOutbox implements Outbox, CompactingLog.State, Closeable 
   }
 
   @Override
-  public void markSaved(ChannelId channel, long postId, List<MemberId> holders) {
+  public void writeHolders(ChannelId channel, long postId, List<MemberId> holders) {
     log.appendUpdate(encodeSaved(channel, postId, holders));
+    writtenHolders.put(new PostKey(channel, postId), holders);
+  }
+
+  @Override
+  public void markSaved(ChannelId channel, long postId, List<MemberId> holders) {
+    if (!holders.equals(writtenHolders.remove(new PostKey(channel, postId)))) {
+      log.appendUpdate(encodeSaved(channel, postId, holders));
+    }
     applySaved(channel, postId, holders);
     holderTable.flushIfFull(
         () -> {
@@ -193,7 +208,11 @@ public final class DiskOutbox implements Outbox, CompactingLog.State, Closeable 
         (channel, postId, holders) -> sink.addUpdate(encodeSaved(channel, postId, holders)));
     for (Map.Entry<ChannelId, Map<Long, Post>> channel : pendingPosts.entrySet()) {
       for (Post post : channel.getValue().values()) {
-        sink.addUpdate(encodeAdded(channel.getKey(), post));
+        List<MemberId> holders = writtenHolders.get(new PostKey(channel.getKey(), post.id()));
+        sink.addUpdate(
+            holders == null
+                ? encodeAdded(channel.getKey(), post)
+                : encodeSaved(channel.getKey(), post.id(), holders));
       }
     }
   }

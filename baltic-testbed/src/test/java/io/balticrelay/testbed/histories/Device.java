@@ -239,6 +239,11 @@ final class Device {
     unsyncedWrites.losePower(world.random);
   }
 
+  void setWriteFault(UnsyncedWrites.WriteFault fault) {
+    world.traceStep("%s has the write fault %s", this, fault);
+    unsyncedWrites.setWriteFault(fault);
+  }
+
   /** Must follow a change of the stopped store's files, which a power loss would otherwise undo. */
   void syncStoreFiles() throws IOException {
     unsyncedWrites.syncAllFiles();

@@ -25,6 +25,8 @@ final class SimulatedOutbox implements Outbox {
   private final Map<ChannelId, Map<Long, Post>> pendingPosts = new TreeMap<>();
   private final Map<PostKey, List<MemberId>> holdersByPost = new HashMap<>();
 
+  private final Map<PostKey, List<MemberId>> writtenHolders = new HashMap<>();
+
   private record PostKey(ChannelId channel, long postId) {}
 
   SimulatedOutbox(WriteCache writeCache) {
@@ -83,17 +85,31 @@ final class SimulatedOutbox implements Outbox {
     return pendingPosts.getOrDefault(channel, Map.of()).containsKey(postId);
   }
 
+  /** A crash before {@link #markSaved} always loses this write, and a later one never does. */
+  @Override
+  public void writeHolders(ChannelId channel, long postId, List<MemberId> holders) {
+    writeCache.requireSpace();
+    writeCache.add(this, () -> {});
+    writtenHolders.put(new PostKey(channel, postId), holders);
+  }
+
   @Override
   public void markSaved(ChannelId channel, long postId, List<MemberId> holders) {
     List<MemberId> recordedHolders = List.copyOf(holders);
-    recordWrite(
+    Consumer<SimulatedOutbox> record =
         outbox -> {
           outbox.holdersByPost.put(new PostKey(channel, postId), recordedHolders);
           Map<Long, Post> posts = outbox.pendingPosts.get(channel);
           if (posts != null && posts.remove(postId) != null && posts.isEmpty()) {
             outbox.pendingPosts.remove(channel);
           }
-        });
+        };
+    if (holders.equals(writtenHolders.remove(new PostKey(channel, postId)))) {
+      records.add(record);
+      record.accept(this);
+    } else {
+      recordWrite(record);
+    }
   }
 
   @Override
@@ -108,7 +124,7 @@ final class SimulatedOutbox implements Outbox {
     writeCache.add(
         this,
         () -> {
-          records.remove(records.size() - 1);
+          records.remove(records.lastIndexOf(record));
           rebuildIndex();
         });
   }
