@@ -12,6 +12,7 @@ import io.balticrelay.protocol.message.MessageRange;
 import io.balticrelay.protocol.message.VerifiedRange;
 import io.balticrelay.protocol.port.Counter;
 import io.balticrelay.protocol.port.StoreException;
+import io.balticrelay.protocol.retention.EvidenceExpiry;
 import io.balticrelay.protocol.retention.FeedBounds;
 import io.balticrelay.protocol.retention.FloorNegotiator;
 import io.balticrelay.protocol.wire.MalformedDataException;
@@ -33,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * Signed messages that the log lacks and that are not on their author's disk alone: another member
  * has served the message, or the author has, and states that it is saved. The offers of two members
  * replace the signature. The positions survive restarts. Only the messages, a floor above them, an
- * operator or {@link EvidenceWitnesses} erase them.
+ * operator, {@link EvidenceWitnesses} or {@link EvidenceExpiry} erase them.
  */
 final class BacklogEvidence {
   private static final String STATE_KEY = "backlog-evidence";
@@ -51,6 +52,7 @@ final class BacklogEvidence {
   private final FeedBounds bounds;
   private final EvidenceWitnesses witnesses;
   private final DependencyEvidence dependencies;
+  private final EvidenceExpiry expiry;
 
   /** A position with {@link Hash#ZERO} stands for any message with its sequence number. */
   private final Map<MemberId, List<FeedPosition>> positionsByAuthor = new LinkedHashMap<>();
@@ -74,6 +76,7 @@ final class BacklogEvidence {
     this.bounds = floors.getBounds();
     this.channel = channel;
     this.missingFeeds = missingFeeds;
+    expiry = floors.createEvidenceExpiry();
     writeTimer = channel.getContext().createTimer(this::writeState);
     witnesses = new EvidenceWitnesses(channel, missingFeeds, this::markDirty);
     byte[] value =
@@ -159,6 +162,9 @@ final class BacklogEvidence {
         sender,
         range.getEnd(),
         new FeedPosition(messages.author(), messages.firstSequence() - 1, messages.previousHash()));
+    if (positionsByAuthor.getOrDefault(messages.author(), List.of()).contains(range.getEnd())) {
+      expiry.addRange(range);
+    }
   }
 
   /** Takes a {@code head} of {@code sender} that was verified, or that a second member offers. */
@@ -277,6 +283,9 @@ final class BacklogEvidence {
     if (!scanPacer.tryScan(positionsByAuthor.size())) {
       return;
     }
+    if (expiry.isEnabled()) {
+      expireEvidence();
+    }
     for (MemberId author : new ArrayList<>(positionsByAuthor.keySet())) {
       if (isAwaited(positionsByAuthor.getOrDefault(author, List.of()))) {
         continue;
@@ -290,6 +299,21 @@ final class BacklogEvidence {
         }
       }
     }
+  }
+
+  private void expireEvidence() {
+    Map<MemberId, Long> sequences = new LinkedHashMap<>(0);
+    positionsByAuthor.keySet().forEach(author -> sequences.put(author, getMissingSequence(author)));
+    sequences.values().removeIf(sequence -> sequence == 0);
+    dependencies.collectMissingSequences(sequences);
+    expiry.expireEvidence(
+        sequences,
+        author -> missingFeeds.findFeed(author) != null,
+        author -> {
+          removePositions(author, position -> true);
+          dependencies.expireDependencies(author);
+          markDirty();
+        });
   }
 
   private boolean isAwaited(List<FeedPosition> positions) {

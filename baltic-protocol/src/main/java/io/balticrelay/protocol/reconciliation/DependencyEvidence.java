@@ -2,6 +2,7 @@ package io.balticrelay.protocol.reconciliation;
 
 import io.balticrelay.protocol.channel.Channel;
 import io.balticrelay.protocol.channel.NodeContext;
+import io.balticrelay.protocol.context.Timer;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.Dependency;
 import io.balticrelay.protocol.port.StateStore;
@@ -10,6 +11,7 @@ import io.balticrelay.protocol.retention.FloorNegotiator;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,14 +27,18 @@ import java.util.function.BiPredicate;
  */
 final class DependencyEvidence {
   private static final String STATE_KEY = "dependency-evidence";
+
+  /** With a number, the key of candidates that are newer than the value of {@link #STATE_KEY}. */
+  private static final String DELTA_KEY_PREFIX = "dependency-delta-";
+
   private static final String FORGOTTEN_KEY = "forgotten-dependencies";
   private static final int MAX_ENTRY_COUNT = 16_384;
 
   /** An author's further chains share one entry, so that it cannot displace the other authors. */
   private static final int MAX_AUTHOR_ENTRY_COUNT = 64;
 
-  /** More candidates are written once a second, and not after each change. */
-  private static final int MAX_PROMPT_WRITE_COUNT = 16;
+  /** The longest delay of a further delta if no sync starts. A kill can lose that much. */
+  private static final int DELTA_INTERVAL_MILLIS = 20;
 
   /** The time for which the dependency of a live message may be in flight. */
   private static final int LIVE_DELAY_MILLIS = 15_000;
@@ -55,6 +61,12 @@ final class DependencyEvidence {
   /** The evidence that an operator has erased. Later headers and statements may repeat it. */
   private final Map<MemberId, Dependency> forgotten = new LinkedHashMap<>();
 
+  /** The candidates that no value has yet. */
+  private final Map<Chain, Dependency> unwrittenCandidates = new LinkedHashMap<>();
+
+  private final List<String> deltaKeys;
+  private final Timer deltaTimer;
+  private boolean isWriteDeferred;
   private boolean isDirty;
   private boolean isForgottenDirty;
   private boolean hasUnwrittenCandidate;
@@ -85,14 +97,17 @@ final class DependencyEvidence {
     this.bounds = floors.getBounds();
     this.isReleased = isReleased;
     state = context.getStore().getChannelState(channel.getId());
-    readDependencies(
-        STATE_KEY,
-        (author, dependency) ->
-            dependencies.merge(
-                selectChain(author, dependency.tag()),
-                dependency,
-                DependencyEvidence::mergeDependencies));
+    deltaTimer = context.createTimer(this::writeDelta);
+    deltaKeys = new ArrayList<>(state.listKeys(DELTA_KEY_PREFIX));
+    isDirty = !deltaKeys.isEmpty();
+    readDependencies(STATE_KEY, this::addStoredDependency);
+    deltaKeys.forEach(key -> readDependencies(key, this::addStoredDependency));
     readDependencies(FORGOTTEN_KEY, forgotten::put);
+  }
+
+  private void addStoredDependency(MemberId author, Dependency dependency) {
+    dependencies.merge(
+        selectChain(author, dependency.tag()), dependency, DependencyEvidence::mergeDependencies);
   }
 
   private void readDependencies(String stateKey, BiConsumer<MemberId, Dependency> output) {
@@ -160,14 +175,33 @@ final class DependencyEvidence {
   private void putCandidate(Chain chain, Candidate candidate) {
     candidates.put(chain, candidate);
     hasUnwrittenCandidate = true;
-    if (candidates.size() > MAX_PROMPT_WRITE_COUNT) {
+    Candidate next = nextCandidates.getOrDefault(chain, candidate);
+    unwrittenCandidates.put(chain, mergeDependencies(candidate.dependency(), next.dependency()));
+    deltaTimer.scheduleWithin(deltaKeys.isEmpty() ? 0 : DELTA_INTERVAL_MILLIS);
+    if (!isWriteDeferred) {
+      isWriteDeferred = true;
+      // The sync that makes the naming header durable then covers the candidate too.
+      context.getStore().writeBeforeSync(this::writeDeferredDelta);
+    }
+  }
+
+  private void writeDeferredDelta() {
+    isWriteDeferred = false;
+    writeDelta();
+  }
+
+  /** The next tick replaces the deltas with the whole value, also after a failure. */
+  private void writeDelta() {
+    if (unwrittenCandidates.isEmpty()) {
       return;
-    } else if (channel.getPeers().isEmpty()) {
-      writeState(); // The message is not in flight.
-    } else {
-      // The write survives a kill. The next tick repeats it with a sync, also after a failure.
-      tryWriteWithoutSync(STATE_KEY, collectDependencies());
-      hasWrittenCandidate = true;
+    }
+    int index = deltaKeys.size();
+    while (deltaKeys.contains(DELTA_KEY_PREFIX + index)) {
+      index++;
+    }
+    if (tryWriteWithoutSync(DELTA_KEY_PREFIX + index, unwrittenCandidates)) {
+      deltaKeys.add(DELTA_KEY_PREFIX + index);
+      unwrittenCandidates.clear();
     }
   }
 
@@ -199,6 +233,27 @@ final class DependencyEvidence {
         && channel.lacksMessage(author, dependency)
         && !isReleased.test(author, dependency)
         && !context.getOverlay().isRevoked(author);
+  }
+
+  /** Adds, for each author, the highest sequence number that is evidence and missing. */
+  void collectMissingSequences(Map<MemberId, Long> sequences) {
+    dependencies.forEach(
+        (chain, dependency) -> sequences.merge(chain.author, dependency.sequence(), Math::max));
+  }
+
+  /** Erases the evidence of {@code author}, whose messages retention has ended. */
+  void expireDependencies(MemberId author) {
+    Map<Chain, Dependency> expired =
+        dependencies.subMap(
+            new Chain(author, Long.MIN_VALUE), true, new Chain(author, Long.MAX_VALUE), true);
+    for (Dependency dependency : expired.values()) {
+      if (forgotten.size() < MAX_ENTRY_COUNT) {
+        forgotten.merge(author, dependency, DependencyEvidence::mergeDependencies);
+      }
+      isDirty = true;
+      isForgottenDirty = true;
+    }
+    expired.clear();
   }
 
   void clearDependencies() {
@@ -298,6 +353,14 @@ final class DependencyEvidence {
       isDirty = !tryWriteDependencies(STATE_KEY, collectDependencies());
       hasWrittenCandidate = !candidates.isEmpty();
       hasUnwrittenCandidate = false;
+    }
+    if (!isDirty) {
+      unwrittenCandidates.clear();
+      while (!deltaKeys.isEmpty()
+          && context.tryStoreOperation(
+              () -> state.removeValue(deltaKeys.get(deltaKeys.size() - 1)))) {
+        deltaKeys.remove(deltaKeys.size() - 1);
+      }
     }
   }
 

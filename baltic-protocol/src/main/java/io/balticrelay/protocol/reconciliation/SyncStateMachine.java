@@ -39,6 +39,12 @@ final class SyncStateMachine {
   /** The wait for further comparisons: at most this with a seed, at least half of it without. */
   private static final int COMPARISON_TIMEOUT_MILLIS = 2_000;
 
+  /** How long a claim outlasts the appearance of a slow source. With its report, below 30 s. */
+  private static final int SOURCE_TIMEOUT_MILLIS = 15_000;
+
+  /** A link that has delivered no backlog for this long does not delay this channel's. */
+  private static final int DELIVERY_IDLE_TIMEOUT_MILLIS = 15_000;
+
   /** The maximum wait for a seed or a lost source, unless a peer keeps forwarding a backlog. */
   private static final int SEED_TIMEOUT_MILLIS = 15_000;
 
@@ -50,6 +56,7 @@ final class SyncStateMachine {
   private final BacklogEvidence evidence;
   private final BooleanSupplier hasWithheldOffers;
   private final Consumer<SyncState> listener;
+  private final SourceWait sourceWait;
   private final ArrayDeque<FeedPosition> barrier = new ArrayDeque<>(0);
 
   /** The peers that have delivered a requested range since the last barrier of CURRENT. */
@@ -68,6 +75,12 @@ final class SyncStateMachine {
   private long comparisonStartMillis = UNSET;
   private long seedDeadlineMillis = UNSET;
   private long lostCount;
+
+  /** Since when offers have been waiting without a seed, and none has been fetched. */
+  private long offerStartMillis = UNSET;
+
+  /** Since when a slow source, linked or not, has reported messages that nothing else explains. */
+  private long sourceStartMillis = UNSET;
 
   private enum Phase {
     COMPARING,
@@ -89,6 +102,7 @@ final class SyncStateMachine {
     this.evidence = evidence;
     this.hasWithheldOffers = hasWithheldOffers;
     this.listener = listener;
+    sourceWait = new SourceWait(channel);
     resumeCount = context.getOverlay().getResumeCount();
   }
 
@@ -145,11 +159,12 @@ final class SyncStateMachine {
   /** Reports a requested range that has been verified and appended. */
   void onFetched(IncomingRange incoming) {
     verifiedSources.add(incoming.sender());
-
+    offerStartMillis = UNSET;
     if (incoming.origin() == IncomingRange.Origin.CATCH_UP
         && incoming.sender().isExpectingBacklog()
         && (isPersistentlyBehind(incoming.sender()) || !isRecent(incoming))) {
       seedDeadlineMillis = UNSET;
+      sourceWait.onBacklogFetched();
     }
   }
 
@@ -188,6 +203,7 @@ final class SyncStateMachine {
   /** Takes every transition whose condition holds. */
   void updateState() {
     evidence.removeRetractedPositions();
+    updateSourceWait();
     if (hasResumed()
         || !channel.isConnected()
         || channel.getHistoryStartMillis() < historyStartMillis) {
@@ -202,6 +218,36 @@ final class SyncStateMachine {
       }
     }
     publishState();
+  }
+
+  /** Finds the neighbors that withhold a claim, as {@link #isComparisonComplete} does. */
+  private void updateSourceWait() {
+    boolean hasSeed =
+        channel.countPeers(peer -> isComparedSeed(peer) && !SourceWait.isReportedBy(peer)) > 0;
+    boolean hasOffers =
+        !hasSeed && isFetching() && channel.countPeers(missingFeeds::hasUnexpiredOffers) > 0;
+    offerStartMillis = hasOffers ? Math.min(offerStartMillis, context.getTimeMillis()) : UNSET;
+    // Peers see the progress of a download themselves, unless other traffic delays it.
+    boolean isDelayed = context.getTimeMillis() - offerStartMillis >= MAX_LAG_MILLIS;
+    boolean hasUnknownMessages = false;
+    long messageCount = 0;
+    for (ChannelPeer peer : channel.getPeers()) {
+      if (channel.isFetchEnabled() && !peer.getLink().getNeighbor().isSuspected()) {
+        boolean isBusy = isBusySource(peer);
+        boolean isUnknown = isBusy && reportsUnknownMessages(peer);
+        hasUnknownMessages |= isUnknown;
+        if (isUnknown
+            || (isBusy && !hasSeed && isFetching())
+            || (isDelayed && missingFeeds.hasUnexpiredOffers(peer))) {
+          messageCount = Math.max(messageCount, getReportedCount(peer));
+        }
+      }
+    }
+    sourceWait.updateWait(messageCount, hasSeed);
+    sourceStartMillis =
+        hasUnknownMessages || sourceWait.isRelayed()
+            ? Math.min(sourceStartMillis, context.getTimeMillis())
+            : UNSET;
   }
 
   private void advancePhase() {
@@ -244,6 +290,7 @@ final class SyncStateMachine {
         || hasWithheldOffers.getAsBoolean()
         || (missingFeeds.getDueCount() > 0 && !channel.isFetchEnabled())
         || hasLargeGap()
+        || context.getTimeMillis() - sourceStartMillis >= SOURCE_TIMEOUT_MILLIS
         || (context.getTimeMillis() > lagDeadlineMillis && !isBarrierReached());
   }
 
@@ -256,6 +303,11 @@ final class SyncStateMachine {
       return false;
     }
     comparisonStartMillis = Math.min(comparisonStartMillis, nowMillis);
+    if (sourceWait.isRelayed()) {
+      seedDeadlineMillis = nowMillis + SEED_TIMEOUT_MILLIS;
+      context.getOverlay().requestLink(channel.getId());
+      return false;
+    }
     boolean isCompared = !hasUnpenalizedPeer(peer -> !peer.isCompared());
     if (lostCount <= MAX_IN_FLIGHT_COUNT && hasUnpenalizedPeer(this::isComparedSeed)) {
       return (isCompared || nowMillis - comparisonStartMillis >= COMPARISON_TIMEOUT_MILLIS)
@@ -292,12 +344,21 @@ final class SyncStateMachine {
   }
 
   /**
-   * Returns whether the heads or messages of {@code peer} may be queued behind the comparisons on
-   * its link. Such a peer is within reach, so no timeout of this channel applies to it.
+   * Returns whether the heads or messages of {@code peer} may be queued behind the comparisons or
+   * the backlogs on its link. Such a peer is within reach, so no timeout of this channel applies to
+   * it.
    */
   private boolean isBusySource(ChannelPeer peer) {
     return (!peer.isCompared() || missingFeeds.getAnnouncer(peer).expiredCount > 0)
-        && peer.getLink().isComparisonProgressing(context.getTimeMillis());
+        && (peer.getLink().isComparisonProgressing(context.getTimeMillis())
+            || (isDeliveringBacklog(peer)
+                && getReportedCount(peer) > channel.getLog().getMessageCount()));
+  }
+
+  private boolean isDeliveringBacklog(ChannelPeer peer) {
+    long deliveryMillis = peer.getLink().getBacklogDeliveryMillis();
+    return deliveryMillis >= 0
+        && context.getTimeMillis() - deliveryMillis < DELIVERY_IDLE_TIMEOUT_MILLIS;
   }
 
   /** Returns whether neither the log, the offers nor a compared seed explain the peer's count. */
@@ -348,7 +409,9 @@ final class SyncStateMachine {
             && (isDue || isTrailing || !HolderScopes.isSearchComplete(channel));
     if (state != previous
         || isExpectingBacklog != channel.isExpectingBacklog()
+        || sourceWait.getSource().distance() != channel.getAwaitedSource().distance()
         || historyStartMillis != channel.getHistoryStartMillis()) {
+      channel.setAwaitedSource(sourceWait.getSource());
       historyStartMillis = channel.getHistoryStartMillis();
       channel.setSyncState(state, isExpectingBacklog);
       listener.accept(previous);

@@ -102,6 +102,11 @@ final class FloorSelector {
         .removeIf(millis -> nowMillis - millis >= HOLDER_TIMEOUT_MILLIS);
   }
 
+  /** Adds a floor that only this device attests, so that any holder's vote can lower it. */
+  void addExpiredFloor(FeedFloor floor) {
+    putFloor(floor, true, 0, context.getSelf());
+  }
+
   /** Adds the floor to which {@code votes} have pruned the own feed, if it is beyond its end. */
   void raiseOwnFloor(List<FloorPoll.Vote> votes) {
     FloorPoll.Vote chosen = votes.isEmpty() ? null : selectVote(votes);

@@ -188,6 +188,10 @@ public final class HoldingTimes {
         });
   }
 
+  HoldingClock getClock() {
+    return clock;
+  }
+
   private StateStore getState() {
     return store.getChannelState(channel);
   }

@@ -45,6 +45,7 @@ public final class GroupCommitter {
   private final Consumer<StoreException> failureListener;
   private final Set<Syncable> modifiedFiles = new LinkedHashSet<>();
   private final Deque<Request> requests = new ArrayDeque<>();
+  private final Deque<Runnable> deferredWriters = new ArrayDeque<>();
 
   /** Has one element for each hung sync: null for a file of the device. */
   private final List<@Nullable ChannelId> hungChannels = new ArrayList<>();
@@ -99,6 +100,11 @@ public final class GroupCommitter {
   public void requestFilteredSync(Predicate<ChannelId> isCovered, SyncCallback callback) {
     requests.add(new Request(isCovered, callback));
     startRoundIfIdle();
+  }
+
+  /** Runs {@code writer} at the start of the next round, which then covers its writes. */
+  public void writeBeforeRound(Runnable writer) {
+    deferredWriters.add(writer);
   }
 
   public void requestCommit(Syncable file) {
@@ -197,6 +203,9 @@ public final class GroupCommitter {
     hasUnrequestedWrites = false;
     Round round = new Round();
     runningRound = round;
+    while (!deferredWriters.isEmpty()) {
+      deferredWriters.remove().run();
+    }
     List<Syncable> files = new ArrayList<>(modifiedFiles);
     files.removeIf(file -> hungChannels.contains(file.getChannel()));
     files.forEach(modifiedFiles::remove);
