@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -30,6 +31,34 @@ class ReadOnlyStoreTest extends SmallStoreFixture {
 
   private void addPost(long postId) {
     store.store.getOutbox().addPost(CHANNEL, new Post(postId, ByteBuffer.allocate(1)));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"state, 2, false", "outbox, 20, false", "state, 21, true"})
+  void openingRetriesAReadError(String name, int failureCount, boolean isReadOnly)
+      throws IOException {
+    addPost(1);
+    store.store.writeState("key", new byte[] {1});
+    store.syncStore();
+    store.close();
+    store.disk.unreadableFile = store.directory.resolve(name);
+    AtomicInteger pauseCount = new AtomicInteger();
+
+    ReadOnlyStores.openWithRetries(
+        () -> {
+          store.openStore();
+          return store.store;
+        },
+        () -> {
+          if (pauseCount.incrementAndGet() == failureCount) {
+            store.disk.unreadableFile = null;
+          }
+        });
+
+    assertThat(ReadOnlyStores.isReadOnlyReason(store.store.getReadOnlyReason()))
+        .isEqualTo(isReadOnly);
+    assertThat(ReadOnlyStores.hasFaultEnded(store.disk, store.directory)).isEqualTo(!isReadOnly);
+    assertThat(store.store.readState("key") == null).isEqualTo(isReadOnly);
   }
 
   @ParameterizedTest

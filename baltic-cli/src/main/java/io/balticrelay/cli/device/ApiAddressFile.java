@@ -2,6 +2,8 @@ package io.balticrelay.cli.device;
 
 import io.balticrelay.node.Addresses;
 import io.balticrelay.node.identity.DeviceIdentity;
+import io.balticrelay.protocol.identity.Identifiers;
+import io.balticrelay.store.file.Disk;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -10,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -20,7 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Tells clients where a data directory's node serves its API. The node locks the file while it
- * runs, so that after a crash no client sends the token to another program on the same port.
+ * runs, so that after a crash no client sends the token to another program on the same port. While
+ * that file cannot be written, a second one in {@code java.io.tmpdir} stands in for it.
  */
 final class ApiAddressFile implements Closeable {
   /** The lock lies beyond the content, because a lock blocks reads on Windows. */
@@ -41,6 +45,7 @@ final class ApiAddressFile implements Closeable {
 
   // Guarded by this.
   private @Nullable FileChannel lockedFile;
+  private @Nullable FileChannel lockedFallbackFile;
   private boolean isClosed;
 
   private ApiAddressFile(Path path, byte[] content) {
@@ -63,7 +68,7 @@ final class ApiAddressFile implements Closeable {
             getPath(dataDirectory),
             (text + "\n".repeat(FILE_BYTES - text.length())).getBytes(StandardCharsets.UTF_8));
     IOException failure = file.tryPublish();
-    if (failure != null) {
+    if (failure != null && !file.tryPublishFallback(dataDirectory)) {
       System.err.println(
           "warning: commands cannot find this node until "
               + file.path
@@ -77,7 +82,13 @@ final class ApiAddressFile implements Closeable {
   synchronized @Nullable IOException tryPublish() {
     try {
       if (lockedFile == null && !isClosed) {
-        lockedFile = writeAndLockFile();
+        lockedFile =
+            writeAndLockFile(
+                FileChannel.open(
+                    path,
+                    StandardOpenOption.CREATE,
+                    StandardOpenOption.READ,
+                    StandardOpenOption.WRITE));
       }
       return null;
     } catch (IOException e) {
@@ -87,11 +98,33 @@ final class ApiAddressFile implements Closeable {
     }
   }
 
+  private synchronized boolean tryPublishFallback(Path dataDirectory) {
+    try {
+      Path fallbackPath = getFallbackPath(dataDirectory);
+      if (Files.notExists(fallbackPath, LinkOption.NOFOLLOW_LINKS)) {
+        // A temporary file is private from the start, so no other user can ever lock it.
+        Files.move(Files.createTempFile("baltic-relay-", null), fallbackPath);
+      }
+      if (isTrusted(fallbackPath, dataDirectory)) {
+        lockedFallbackFile =
+            writeAndLockFile(
+                FileChannel.open(fallbackPath, StandardOpenOption.READ, StandardOpenOption.WRITE));
+      }
+      return lockedFallbackFile != null;
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  /** Any user can create the fallback file, and would then get the token. */
+  private static boolean isTrusted(Path fallbackPath, Path dataDirectory) throws IOException {
+    return Files.isRegularFile(fallbackPath, LinkOption.NOFOLLOW_LINKS)
+        && Files.getOwner(fallbackPath, LinkOption.NOFOLLOW_LINKS)
+            .equals(Files.getOwner(DeviceIdentity.getDirectory(dataDirectory)));
+  }
+
   /** A stale address stays unlocked, so that no client uses it. */
-  private FileChannel writeAndLockFile() throws IOException {
-    FileChannel file =
-        FileChannel.open(
-            path, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
+  private FileChannel writeAndLockFile(FileChannel file) throws IOException {
     try {
       ByteBuffer previous = ByteBuffer.allocate(FILE_BYTES);
       file.read(previous, 0);
@@ -114,13 +147,25 @@ final class ApiAddressFile implements Closeable {
     if (lockedFile != null) {
       lockedFile.close();
     }
+    if (lockedFallbackFile != null) {
+      lockedFallbackFile.close();
+    }
   }
 
   /** Returns the address as {@code HOST:PORT}, or null if no node is running. */
   static @Nullable String findAddress(Path dataDirectory) throws IOException {
-    try (FileChannel file = FileChannel.open(getPath(dataDirectory), StandardOpenOption.READ)) {
+    String address = readLockedFile(getPath(dataDirectory));
+    if (address != null || !Files.isDirectory(DeviceIdentity.getDirectory(dataDirectory))) {
+      return address;
+    }
+    Path fallbackPath = getFallbackPath(dataDirectory);
+    return isTrusted(fallbackPath, dataDirectory) ? readLockedFile(fallbackPath) : null;
+  }
+
+  private static @Nullable String readLockedFile(Path path) throws IOException {
+    try (FileChannel file = FileChannel.open(path, StandardOpenOption.READ)) {
       boolean isRunning = file.tryLock(LOCK_POSITION, 1, true) == null;
-      return isRunning ? Files.readString(getPath(dataDirectory)).strip() : null;
+      return isRunning ? Files.readString(path).strip() : null;
     } catch (NoSuchFileException e) {
       return null;
     }
@@ -132,6 +177,16 @@ final class ApiAddressFile implements Closeable {
     String digits = address.substring(address.lastIndexOf(':') + 1);
     int port = digits.matches("[0-9]{1,5}") ? Integer.parseInt(digits) : 0;
     return port <= MAX_PORT ? port : 0;
+  }
+
+  static Path getFallbackPath(Path dataDirectory) throws IOException {
+    Path directory = DeviceIdentity.getDirectory(dataDirectory).toRealPath();
+    // Containers can have one path for different directories.
+    String identity = directory + " " + Disk.readFileKey(directory);
+    long hash = Identifiers.hashToLong(identity.getBytes(StandardCharsets.UTF_8));
+    return Path.of(
+        System.getProperty("java.io.tmpdir"),
+        "baltic-relay-" + Identifiers.formatHex(hash) + ".address");
   }
 
   private static Path getPath(Path dataDirectory) {

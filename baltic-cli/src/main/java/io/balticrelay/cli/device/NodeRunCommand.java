@@ -6,9 +6,12 @@ import io.balticrelay.node.Addresses;
 import io.balticrelay.node.BalticNode;
 import io.balticrelay.node.ChannelOptions;
 import io.balticrelay.node.NodeBuilder;
+import io.balticrelay.node.NodeStatus;
 import io.balticrelay.node.identity.DeviceIdentity;
 import io.balticrelay.protocol.channel.FetchPriority;
+import io.balticrelay.protocol.membership.Membership;
 import io.balticrelay.protocol.membership.MembershipConfig.Reachability;
+import io.balticrelay.store.ReadOnlyStores;
 import io.balticrelay.testbed.firewall.NatBehavior;
 import io.balticrelay.testbed.firewall.NatHandler;
 import java.io.IOException;
@@ -21,6 +24,7 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -38,6 +42,8 @@ import picocli.CommandLine.Option;
     })
 public final class NodeRunCommand implements Callable<Integer> {
   private static final int CLOSE_TIMEOUT_MILLIS = 10_000;
+  private static final long STORE_POLL_SECONDS = 5;
+  private static final int MAX_DOUBLING_COUNT = 7;
   private static final String DEFAULT_HTTP_HOST = "127.0.0.1";
 
   @Mixin DataOption data = new DataOption();
@@ -100,6 +106,9 @@ public final class NodeRunCommand implements Callable<Integer> {
           "The space for attachments that are held for others, and for fetched ones. Default: 32768,2048 on a laptop, 512,512 on a phone.")
   @Nullable String attachmentQuota;
 
+  /** The API's port before a restart within this process, or 0. */
+  private int lastHttpPort;
+
   /**
    * Parses a plainly valid {@code node run} without picocli, whose start-up would double the time
    * to the first packet (journal/decisions/process-start.md). Returns null for anything else,
@@ -149,34 +158,69 @@ public final class NodeRunCommand implements Callable<Integer> {
   }
 
   @Override
-  @SuppressWarnings("try") // addressFile is held for its lock.
   public Integer call() throws IOException, InterruptedException {
-    InetSocketAddress apiAddress = httpAddress == null ? null : Addresses.parse(httpAddress);
     CountDownLatch shutdownLatch = new CountDownLatch(1);
-    Thread mainThread = Thread.currentThread();
-    try (BalticNode node = startNode()) {
-      // The status waits for the protocol's first dial, which the API's start-up must not delay.
-      List<InetSocketAddress> udpAddresses = node.getStatus().join().addresses();
-      try (ApiServer server = startServer(node, apiAddress);
-          ApiAddressFile addressFile =
-              ApiAddressFile.publishAddress(data.directory, server.getAddress())) {
-        Runtime.getRuntime()
-            .addShutdownHook(new Thread(() -> awaitClose(shutdownLatch, mainThread)));
-        System.err.println(
-            "member "
-                + node.getId()
-                + " listens on UDP "
-                + String.join(",", udpAddresses.stream().map(Addresses::format).toList())
-                + " and http://"
-                + Addresses.format(server.getAddress()));
-        shutdownLatch.await();
-        // The node closes before the server, so that waiting requests get their error response.
-        node.close();
-      }
+    int restartCount = 0;
+    while (runNode(shutdownLatch, restartCount)) {
+      restartCount++;
+      System.err.println("restarting the node, because its store is usable again");
     }
     // A requested stop is a success, whereas the JVM would exit with 128 plus the signal number.
     Runtime.getRuntime().halt(ExitCodes.SUCCESS);
     return ExitCodes.SUCCESS;
+  }
+
+  /** Returns true if the node has stopped in order to open a read-only store again. */
+  @SuppressWarnings("try") // addressFile is held for its lock.
+  private boolean runNode(CountDownLatch shutdownLatch, int restartCount)
+      throws IOException, InterruptedException {
+    InetSocketAddress apiAddress = httpAddress == null ? null : Addresses.parse(httpAddress);
+    Thread mainThread = Thread.currentThread();
+    try (BalticNode node = startNode()) {
+      // The status waits for the protocol's first dial, which the API's start-up must not delay.
+      NodeStatus status = node.getStatus().join();
+      try (ApiServer server = startServer(node, apiAddress);
+          ApiAddressFile addressFile =
+              ApiAddressFile.publishAddress(data.directory, server.getAddress())) {
+        if (restartCount == 0) {
+          Runtime.getRuntime()
+              .addShutdownHook(new Thread(() -> awaitClose(shutdownLatch, mainThread)));
+        }
+        System.err.println(
+            "member "
+                + node.getId()
+                + " listens on UDP "
+                + String.join(",", status.addresses().stream().map(Addresses::format).toList())
+                + " and http://"
+                + Addresses.format(server.getAddress()));
+        boolean isRestart =
+            ReadOnlyStores.isReadOnlyReason(status.storage().recentFailure())
+                && awaitUsableStore(shutdownLatch, restartCount);
+        if (isRestart) {
+          NodeStatus lastStatus = node.getStatus().join();
+          isOffline = lastStatus.state() == Membership.State.OFFLINE;
+          isMetered = lastStatus.isMetered();
+          lastHttpPort = server.getAddress().getPort();
+        } else {
+          shutdownLatch.await();
+        }
+        // The node closes before the server, so that waiting requests get their error response.
+        node.close();
+        return isRestart && shutdownLatch.getCount() > 0;
+      }
+    }
+  }
+
+  /** Returns false at a shutdown. The interval doubles with each restart that has not helped. */
+  private boolean awaitUsableStore(CountDownLatch shutdownLatch, int restartCount)
+      throws InterruptedException {
+    long intervalSeconds = STORE_POLL_SECONDS << Math.min(restartCount, MAX_DOUBLING_COUNT);
+    while (!shutdownLatch.await(intervalSeconds, TimeUnit.SECONDS)) {
+      if (ReadOnlyStores.hasFaultEnded(data.directory.resolve("store"))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Prefers the last run's port, because a dashboard's unsent text belongs to its origin. */
@@ -187,7 +231,7 @@ public final class NodeRunCommand implements Callable<Integer> {
       return ApiServer.start(node, address, token);
     }
     try {
-      int port = ApiAddressFile.readLastPort(data.directory);
+      int port = lastHttpPort != 0 ? lastHttpPort : ApiAddressFile.readLastPort(data.directory);
       return ApiServer.start(node, Addresses.parse(DEFAULT_HTTP_HOST + ":" + port), token);
     } catch (IOException e) {
       return ApiServer.start(node, Addresses.parse(DEFAULT_HTTP_HOST + ":0"), token);

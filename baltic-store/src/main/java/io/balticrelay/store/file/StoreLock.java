@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * passes {@link #requireIntactStore}, so this is also where a store becomes read-only.
  */
 public final class StoreLock implements Closeable {
+  /** The start of each {@link #getReadOnlyReason}. */
+  public static final String READ_ONLY_PREFIX = "the store is read-only, because ";
+
   /** The version is the name of an empty file, which damage to file contents cannot change. */
   private static final String FORMAT_PREFIX = "format-";
 
@@ -56,6 +59,7 @@ public final class StoreLock implements Closeable {
 
   private volatile boolean hasSyncedSinceStamp;
   private boolean isMigrating;
+  private boolean isFileSystemReadOnly;
   private volatile @Nullable String readOnlyReason;
 
   private StoreLock(Path directory) {
@@ -93,7 +97,7 @@ public final class StoreLock implements Closeable {
   public void setReadOnly(String problem, IOException cause) {
     if (readOnlyReason == null) {
       readOnlyReason =
-          "the store is read-only, because "
+          READ_ONLY_PREFIX
               + problem
               + " ("
               + cause.getMessage()
@@ -107,6 +111,11 @@ public final class StoreLock implements Closeable {
 
   public boolean isReadOnly() {
     return readOnlyReason != null;
+  }
+
+  /** Returns false if the store is read-only only because of an unreadable file. */
+  public boolean isFileSystemReadOnly() {
+    return isFileSystemReadOnly;
   }
 
   /** Like {@link #requireSameDirectory}, but also throws if the store is read-only. */
@@ -220,6 +229,7 @@ public final class StoreLock implements Closeable {
         throw e;
       }
       lockFile = disk.openFile(lockPath, StandardOpenOption.READ);
+      isFileSystemReadOnly = true;
       setReadOnly("its files cannot be written", e);
     }
     // A shared lock needs no writable descriptor, and excludes every node that would write.

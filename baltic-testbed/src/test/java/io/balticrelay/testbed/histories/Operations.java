@@ -81,6 +81,10 @@ final class Operations {
     addOperation(Feature.BUDGETS, 3, device -> world.awaitResult(postMessages(device, 60)));
     addOperation(Feature.POWER_LOSS, 2, Device::losePower);
     addOperation(Feature.POWER_LOSS, 4, this::losePowerDuringPost);
+    addOperation(
+        Feature.UNWRITABLE_DISKS,
+        2,
+        new UnwritableDisks(world, this::startPosts)::losePowerAfterSave);
     addOperation(Feature.ATTACHMENTS, 6, attachments::putAttachment);
     addOperation(Feature.ATTACHMENTS, 5, attachments::openAttachment);
     addOperation(Feature.ATTACHMENTS, 2, attachments::deleteAttachment);

@@ -58,7 +58,7 @@ public final class DeviceStream {
   private volatile @Nullable Map<ChannelId, Long> heldCounts;
 
   // Guarded by this.
-  private final DeviceStreamFiles files = new DeviceStreamFiles();
+  private final DeviceStreamFiles files;
   private @Nullable DeviceStreamLog openLog;
   private boolean isClosed;
 
@@ -71,6 +71,10 @@ public final class DeviceStream {
       Random random) {
     this.directory = directory;
     this.streams = streams;
+    files =
+        streams.isFileSystemReadOnly()
+            ? new MemoryStreamFiles(Runtime.getRuntime().maxMemory() / 8)
+            : new DeviceStreamFiles();
     this.isCache = isCache;
     this.followedChannels = followedChannels;
     this.messageFactory = messageFactory;

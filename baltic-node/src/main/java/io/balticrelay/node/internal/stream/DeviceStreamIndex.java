@@ -6,13 +6,9 @@ import io.balticrelay.protocol.identity.Identifiers;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
-import io.balticrelay.store.file.DurableFiles;
 import java.io.Closeable;
 import java.io.IOException;
-import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
-import java.nio.file.DirectoryStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -61,25 +57,17 @@ public final class DeviceStreamIndex implements Closeable {
   /** The last records, from which readers at the end of the stream are served. */
   private final List<IndexRecord> recentRecords = new ArrayList<>();
 
-  /** The last segment, if it has been appended to. */
-  private @Nullable RandomAccessFile activeFile;
-
   /** Opens or creates {@code directory}. The last records may be torn. */
   public DeviceStreamIndex(Path directory, DeviceStreamFiles orderFiles) throws IOException {
     this.directory = directory;
     this.orderFiles = orderFiles;
-    if (!Files.isDirectory(directory)) {
-      Files.createDirectory(directory);
-    }
+    orderFiles.createDirectory(directory);
     TreeSet<Long> indexes = new TreeSet<>();
-    try (DirectoryStream<Path> files = Files.newDirectoryStream(directory)) {
-      for (Path file : files) {
-        String name = file.getFileName().toString();
-        if (name.matches("[0-9a-f]{16}" + Pattern.quote(SEGMENT_SUFFIX))) {
-          indexes.add(Identifiers.parseHex(name.replace(SEGMENT_SUFFIX, "")));
-        } else if (name.matches("[0-9a-f]{16}" + Pattern.quote(SPARSE_SUFFIX))) {
-          sparseIndexes.add(Identifiers.parseHex(name.replace(SPARSE_SUFFIX, "")));
-        }
+    for (String name : orderFiles.listFileNames(directory)) {
+      if (name.matches("[0-9a-f]{16}" + Pattern.quote(SEGMENT_SUFFIX))) {
+        indexes.add(Identifiers.parseHex(name.replace(SEGMENT_SUFFIX, "")));
+      } else if (name.matches("[0-9a-f]{16}" + Pattern.quote(SPARSE_SUFFIX))) {
+        sparseIndexes.add(Identifiers.parseHex(name.replace(SPARSE_SUFFIX, "")));
       }
     }
     if (!indexes.isEmpty()) {
@@ -87,9 +75,9 @@ public final class DeviceStreamIndex implements Closeable {
       firstSegmentIndex = sparseIndexes.stream().reduce(indexes.first(), Math::min);
       recordCount =
           indexes.last() * SEGMENT_RECORD_COUNT
-              + Files.size(getSegmentPath(indexes.last())) / RECORD_BYTES;
-      // A failed or interrupted append can leave records that no sync has covered.
-      DurableFiles.syncFile(getSegmentPath(indexes.last()));
+              + orderFiles.readFileBytes(getSegmentPath(indexes.last())) / RECORD_BYTES;
+      // A failed or interrupted append or truncation may not be durable.
+      orderFiles.syncFile(getSegmentPath(indexes.last()));
       recordCount -= countPaddingRecords(indexes.last());
     }
     sparseIndexes.removeIf(index -> index >= recordCount / SEGMENT_RECORD_COUNT);
@@ -133,7 +121,7 @@ public final class DeviceStreamIndex implements Closeable {
           : List.of();
     }
     Path path = getSegmentPath(after / SEGMENT_RECORD_COUNT);
-    int count = (int) Math.min(maxCount, DurableFiles.readFileBytes(path) / RECORD_BYTES - start);
+    int count = (int) Math.min(maxCount, orderFiles.readFileBytes(path) / RECORD_BYTES - start);
     List<IndexRecord> records = new ArrayList<>();
     if (count > 0) {
       byte[] bytes = orderFiles.readBytes(path, (long) start * RECORD_BYTES, count * RECORD_BYTES);
@@ -158,19 +146,18 @@ public final class DeviceStreamIndex implements Closeable {
       }
       if (start == 0) {
         close();
-        DurableFiles.replaceFile(getSegmentPath(recordCount / SEGMENT_RECORD_COUNT), bytes);
+        orderFiles.replaceFile(getSegmentPath(recordCount / SEGMENT_RECORD_COUNT), bytes);
       } else {
-        RandomAccessFile file = openActiveFile();
-        file.seek((long) start * RECORD_BYTES);
-        file.write(bytes);
+        int paddingCount = 0;
         if (++appendCount > UNPADDED_APPEND_COUNT && recordCount + count > paddedCount) {
-          int paddingCount =
-              Math.min(MAX_PADDING_RECORD_COUNT, SEGMENT_RECORD_COUNT - start - count);
+          paddingCount = Math.min(MAX_PADDING_RECORD_COUNT, SEGMENT_RECORD_COUNT - start - count);
           paddedCount = recordCount + count + paddingCount;
-          tryWritePadding(file, paddingCount);
         }
-        // Unlike the mode "rwd", this also empties the drive's cache on macOS.
-        file.getChannel().force(false);
+        orderFiles.writeBytes(
+            getSegmentPath(recordCount / SEGMENT_RECORD_COUNT),
+            (long) start * RECORD_BYTES,
+            bytes,
+            paddingCount * RECORD_BYTES);
       }
       recordCount += count;
       recentRecords.addAll(records.subList(doneCount - count, doneCount));
@@ -180,33 +167,19 @@ public final class DeviceStreamIndex implements Closeable {
     }
   }
 
-  private static void tryWritePadding(RandomAccessFile file, int recordCount) {
-    try {
-      file.write(new byte[recordCount * RECORD_BYTES]);
-    } catch (IOException expected) {
-      // A nearly full disk may still take the records themselves.
+  /** Syncs the records after number {@code count}, which a failed append may have left. */
+  void syncRecordsAfter(long count) throws IOException {
+    long index = (recordCount - 1) / SEGMENT_RECORD_COUNT;
+    if (count < recordCount && orderFiles.readFileBytes(getSegmentPath(index)) > 0) {
+      orderFiles.syncInheritedBytes(
+          getSegmentPath(index), Math.max(0, count - index * SEGMENT_RECORD_COUNT) * RECORD_BYTES);
     }
-  }
-
-  private RandomAccessFile openActiveFile() throws IOException {
-    if (activeFile == null) {
-      activeFile =
-          new RandomAccessFile(getSegmentPath(recordCount / SEGMENT_RECORD_COUNT).toFile(), "rw");
-    }
-    return activeFile;
   }
 
   /** Releases the open file. A later append opens it again. */
   @Override
   public void close() {
-    try {
-      if (activeFile != null) {
-        activeFile.close();
-      }
-    } catch (IOException expected) {
-      // Every write has been synced, or has already failed.
-    }
-    activeFile = null;
+    orderFiles.closeActiveFile();
   }
 
   /** Deletes the records after number {@code count}, the last ones first. */
@@ -217,17 +190,15 @@ public final class DeviceStreamIndex implements Closeable {
     for (long index = recordCount / SEGMENT_RECORD_COUNT;
         index * SEGMENT_RECORD_COUNT >= count;
         index--) {
-      Files.deleteIfExists(getSegmentPath(index));
-      Files.deleteIfExists(getHashesPath(index));
+      orderFiles.deleteFile(getSegmentPath(index));
+      orderFiles.deleteFile(getHashesPath(index));
       deleteSparseSegment(index);
       firstSegmentIndex = Math.min(firstSegmentIndex, index);
     }
     if (count % SEGMENT_RECORD_COUNT != 0) {
-      try (RandomAccessFile file =
-          new RandomAccessFile(getSegmentPath(count / SEGMENT_RECORD_COUNT).toFile(), "rw")) {
-        file.setLength(count % SEGMENT_RECORD_COUNT * RECORD_BYTES);
-        file.getChannel().force(false);
-      }
+      orderFiles.truncateFile(
+          getSegmentPath(count / SEGMENT_RECORD_COUNT),
+          count % SEGMENT_RECORD_COUNT * RECORD_BYTES);
     }
     recordCount = count;
   }
@@ -248,7 +219,7 @@ public final class DeviceStreamIndex implements Closeable {
   @Nullable Integer readPrunedHash(long number) throws IOException {
     Path path = getHashesPath((number - 1) / SEGMENT_RECORD_COUNT);
     long position = (number - 1) % SEGMENT_RECORD_COUNT * Integer.BYTES;
-    if (DurableFiles.readFileBytes(path) < position + Integer.BYTES) {
+    if (orderFiles.readFileBytes(path) < position + Integer.BYTES) {
       return null;
     }
     return ByteBuffer.wrap(orderFiles.readBytes(path, position, Integer.BYTES)).getInt();
@@ -263,8 +234,8 @@ public final class DeviceStreamIndex implements Closeable {
       List<IndexRecord> records = readRecords(getFloor(), SEGMENT_RECORD_COUNT);
       ByteBuffer hashes = ByteBuffer.allocate(records.size() * Integer.BYTES);
       records.forEach(record -> hashes.putInt(record.streamHash()));
-      DurableFiles.replaceFile(getHashesPath(firstSegmentIndex), hashes.array());
-      Files.deleteIfExists(getSegmentPath(firstSegmentIndex));
+      orderFiles.replaceFile(getHashesPath(firstSegmentIndex), hashes.array());
+      orderFiles.deleteFile(getSegmentPath(firstSegmentIndex));
     }
   }
 
@@ -292,15 +263,15 @@ public final class DeviceStreamIndex implements Closeable {
     if (records.size() == SEGMENT_RECORD_COUNT) {
       byte[] bytes = SparseSegment.encodeRecords(records, isEvicted);
       writeChecksum(bytes, 0, bytes.length);
-      DurableFiles.replaceFile(getSparsePath(index), bytes);
+      orderFiles.replaceFile(getSparsePath(index), bytes);
       sparseIndexes.add(index);
-      Files.deleteIfExists(getSegmentPath(index));
+      orderFiles.deleteFile(getSegmentPath(index));
     }
   }
 
   /** Returns whether that was the segment's only file. */
   private boolean deleteSparseSegment(long index) throws IOException {
-    Files.deleteIfExists(getSparsePath(index));
+    orderFiles.deleteFile(getSparsePath(index));
     return sparseIndexes.remove(index);
   }
 
@@ -325,23 +296,23 @@ public final class DeviceStreamIndex implements Closeable {
         : null;
   }
 
-  void writeCheckpoint(Consumer<WireWriter> encoder) {
+  void writeCheckpoint(Consumer<WireWriter> encoder) throws IOException {
     writeStateFile(getCheckpointPath(), encoder);
   }
 
-  void writeOvertakenFeeds(Consumer<WireWriter> encoder) {
+  void writeOvertakenFeeds(Consumer<WireWriter> encoder) throws IOException {
     writeStateFile(getOvertakenPath(), encoder);
   }
 
-  private static void writeStateFile(Path path, Consumer<WireWriter> encoder) {
+  private void writeStateFile(Path path, Consumer<WireWriter> encoder) throws IOException {
     byte[] bytes = WireWriter.encodeValue(encoder.andThen(writer -> writer.writeInt(0)));
     writeChecksum(bytes, 0, bytes.length);
-    DurableFiles.replaceFile(path, bytes);
+    orderFiles.replaceFile(path, bytes);
   }
 
   /** Durably empties the checkpoint. */
-  void discardCheckpoint() {
-    DurableFiles.replaceFile(getCheckpointPath(), new byte[0]);
+  void discardCheckpoint() throws IOException {
+    orderFiles.replaceFile(getCheckpointPath(), new byte[0]);
   }
 
   private Path getCheckpointPath() {

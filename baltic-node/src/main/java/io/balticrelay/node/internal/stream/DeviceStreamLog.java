@@ -87,6 +87,7 @@ final class DeviceStreamLog {
       merger = StreamMerger.readFrom(checkpoint, streams);
     }
     checkpointWorkCount = recordCount;
+    index.syncRecordsAfter(recordCount);
     if (index.getFloor() > Math.min(floor, recordCount)
         || index.hasSparseSegmentAfter(recordCount)) {
       resetOrder("its first records are missing");

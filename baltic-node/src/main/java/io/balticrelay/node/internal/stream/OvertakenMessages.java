@@ -144,7 +144,7 @@ final class OvertakenMessages {
     return !raised.equals(bounds);
   }
 
-  private void writeBounds() {
+  private void writeBounds() throws IOException {
     OvertakenFeeds.Builder feeds = OvertakenFeeds.newBuilder();
     boundsByAuthor.forEach(
         (author, boundsByChannel) ->

@@ -110,6 +110,10 @@ public final class StoreStreams implements ChannelStreams {
     return store.getReadErrorTimeout();
   }
 
+  boolean isFileSystemReadOnly() {
+    return store.isFileSystemReadOnly();
+  }
+
   ChannelReader getReader(ChannelId channel) {
     return store.getReader(channel);
   }

@@ -130,6 +130,26 @@ class DeviceStreamTest {
   }
 
   @Test
+  void rewritesOnlyTheRecordsThatNoCheckpointCovers() throws Exception {
+    Path directory = Files.createTempDirectory(dataDirectory, "order");
+    List<String> writes = new ArrayList<>();
+    DeviceStreamFiles files =
+        new DeviceStreamFiles() {
+          @Override
+          void writeBytes(Path path, long position, byte[] bytes, int paddingBytes) {
+            writes.add(position + "+" + bytes.length);
+          }
+        };
+    IndexRecord record = new IndexRecord(new ChannelId(1), 1, new MemberId(2), 0, 0, 0, 0);
+    new DeviceStreamIndex(directory, files).appendRecords(List.of(record, record, record));
+
+    new DeviceStreamIndex(directory, files).syncRecordsAfter(3);
+    new DeviceStreamIndex(directory, files).syncRecordsAfter(1);
+
+    assertThat(writes).containsExactly("40+80");
+  }
+
+  @Test
   void resumesAfterTheZerosThatFrequentAppendsWriteAhead() throws Exception {
     Path directory = Files.createTempDirectory(dataDirectory, "order");
     List<IndexRecord> records = new ArrayList<>();
