@@ -288,6 +288,59 @@ class WriteAheadLogTest {
     store.assertDelivered(expected);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void entriesOverwriteNoBackupOfAnotherHistory(boolean isReadOnly, @TempDir Path backups)
+      throws IOException {
+    store.advanceTime(5);
+    store.close();
+    TestStore.copyTree(store.directory, backups.resolve("older"));
+    store.openStore();
+    List<TestMessage> expected = new ArrayList<>(feed.subList(0, 1));
+    expected.addAll(TestMessage.createChain(BOB, feed.get(0), 100, 30, 200));
+    store.appendSingly(expected.subList(1, expected.size()));
+    store.advanceTime(5);
+    store.close();
+    TestStore.copyTree(store.directory, backups.resolve("newer"));
+    TestStore.copyTree(backups.resolve("older"), store.directory);
+    store.openStore();
+    runRounds(5);
+    store.close();
+    Files.copy(wal, backups.resolve("newer").resolve(wal.getFileName()));
+    TestStore.copyTree(backups.resolve("newer"), store.directory);
+    store.disk.isReadOnly = isReadOnly;
+
+    store.openStore();
+    store.assertDelivered(expected);
+    store.advanceTime(5);
+    store.restartStore();
+
+    store.assertDelivered(expected);
+  }
+
+  @Test
+  void entriesReplaceDamagedBytes() throws IOException {
+    runRounds(3);
+    store.close();
+    TestStore.flipByte(segment, (int) Files.size(segment) - 1);
+
+    store.openStore();
+
+    assertAllRoundsStored();
+  }
+
+  @Test
+  void diskThatAnotherProgramFillsRefusesMessagesWithinASecond() {
+    runRounds(1);
+    store.disk.fillVolume(store.directory);
+    store.disk.capacityBytes += StoreLimits.DEFAULT.getHeadroomBytes() - (1 << 20);
+
+    store.advanceTime(1);
+
+    assertThatThrownBy(() -> store.appendChain(List.of(feed.get(roundCount))))
+        .isInstanceOf(StoreException.class);
+  }
+
   @Test
   void unreadableLogMakesTheStoreReadOnly() throws IOException {
     runRounds(3);

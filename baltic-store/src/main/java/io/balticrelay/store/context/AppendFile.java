@@ -109,10 +109,13 @@ public final class AppendFile implements Closeable {
       if (hasStaleTail) {
         file.channel.truncate(size);
       }
+      // The file's own sync follows a truncation, or a power loss could restore the removed blocks
+      // where the write-ahead log has others.
+      boolean mayBeCopied = !isDerived && !hasStaleTail;
       hasStaleTail = true;
       int byteCount = bytes.remaining();
       byte[] copy =
-          !isDerived
+          mayBeCopied
                   && context.wal().isActive()
                   && size + byteCount - syncedSize <= WriteAheadLog.MAX_ENTRY_BYTES
               ? new byte[byteCount]

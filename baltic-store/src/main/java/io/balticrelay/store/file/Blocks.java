@@ -48,14 +48,17 @@ public final class Blocks {
     return encodeLength(contentBytes) == lengthWord ? FRAME_BYTES + contentBytes : -1;
   }
 
+  /** Returns whether the remaining bytes of {@code block} are one block, and skips its frame. */
+  static boolean isIntact(ByteBuffer block) {
+    int blockBytes = block.remaining();
+    return blockBytes >= FRAME_BYTES
+        && decodeBlockBytes(block.getInt()) == blockBytes
+        && block.getInt() == Crc32c.computeChecksum(block.duplicate());
+  }
+
   /** Decodes the remaining bytes of {@code block}, or returns null unless they are one block. */
   public static <T> @Nullable T decodeBlock(ByteBuffer block, Function<WireReader, T> decoder) {
-    int blockBytes = block.remaining();
-    if (blockBytes < FRAME_BYTES || decodeBlockBytes(block.getInt()) != blockBytes) {
-      return null;
-    }
-    int expectedChecksum = block.getInt();
-    if (Crc32c.computeChecksum(block.duplicate()) != expectedChecksum) {
+    if (!isIntact(block)) {
       return null;
     }
     try {

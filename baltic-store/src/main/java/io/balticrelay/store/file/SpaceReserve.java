@@ -119,6 +119,7 @@ public final class SpaceReserve {
 
   /** Called once a second. Syncs a new file in the background. */
   public void runMaintenance(GroupCommitter committer) {
+    grantedBytes.set(0); // Another program may fill the disk.
     if (isUnsynced.getAndSet(false)) {
       committer.runInBackground(
           () -> {

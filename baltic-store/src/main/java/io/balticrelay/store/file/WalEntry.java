@@ -50,6 +50,43 @@ record WalEntry(String name, long fileId, long position, byte[] bytes) {
     return position + bytes.length;
   }
 
+  /**
+   * Returns whether an intact block of {@code file} differs from these bytes, as in a backup from
+   * another history. A power loss leaves zeros, and damage leaves no intact block.
+   */
+  boolean conflictsWith(Path path, FileChannel file) throws IOException {
+    try {
+      ByteBuffer stored = ByteBuffer.allocate(bytes.length);
+      Disk.readFully(path, file, stored, position);
+      for (int index = 0; index < stored.limit(); index++) {
+        if (stored.get(index) != 0 && stored.get(index) != bytes[index]) {
+          return isInIntactBlock(path, file, position + index);
+        }
+      }
+      return false;
+    } catch (UnreadableFileException e) {
+      return false; // The entry replaces what is unreadable.
+    }
+  }
+
+  private static boolean isInIntactBlock(Path path, FileChannel file, long position)
+      throws IOException {
+    int maxBlockBytes = Blocks.FRAME_BYTES + Blocks.MAX_CONTENT_BYTES;
+    long startPosition = Math.max(0, position - maxBlockBytes);
+    int index = (int) (position - startPosition);
+    ByteBuffer window = ByteBuffer.allocate(index + maxBlockBytes);
+    Disk.readFully(path, file, window, startPosition);
+    for (int start = Math.min(index, window.limit() - Blocks.FRAME_BYTES); start >= 0; start--) {
+      int blockBytes = Blocks.decodeBlockBytes(window.getInt(start));
+      if (start + blockBytes > index
+          && start + blockBytes <= window.limit()
+          && Blocks.isIntact(ByteBuffer.wrap(window.array(), start, blockBytes))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Returns 0, with which no block starts, for a shorter file. */
   static long readFileId(Path path, FileChannel file) throws IOException {
     ByteBuffer start = ByteBuffer.allocate(Long.BYTES);

@@ -31,10 +31,20 @@ final class WalReplay {
   /** By name and file id, the end of all entries that the log's file may have. Guarded by this. */
   private final Map<String, Map<Long, Long>> endPositions = new HashMap<>();
 
+  /**
+   * Whether the entries are of an earlier process, since which a backup may have replaced files.
+   */
+  private volatile boolean isInherited;
+
   WalReplay(Disk disk, StoreLock lock, FileCache files) {
     this.disk = disk;
     this.lock = lock;
     this.files = files;
+  }
+
+  void addInheritedEntries(List<WalEntry> entries) {
+    isInherited = true;
+    addEntries(entries);
   }
 
   synchronized void addEntries(List<WalEntry> entries) {
@@ -58,6 +68,7 @@ final class WalReplay {
   /** Reports that the log's file is durably deleted. */
   synchronized void clearEndPositions() {
     endPositions.clear();
+    isInherited = false;
   }
 
   synchronized int getFileCount() {
@@ -97,7 +108,7 @@ final class WalReplay {
         // entries.
         disk.syncDirectory(Disk.getParent(path));
       }
-      for (WalEntry run : mergeAdjacentEntries(entries)) {
+      for (WalEntry run : selectRuns(path, file, entries)) {
         // A file that ends earlier is an older copy, which the entry does not continue.
         if (run.position() <= file.size() && (isSyncRequired || !hasBytes(path, file, run))) {
           Disk.writeFully(file, ByteBuffer.wrap(run.bytes()), run.position());
@@ -121,7 +132,7 @@ final class WalReplay {
       entries.removeIf(entry -> entry.fileId() != fileId);
       List<WalEntry> runs = new ArrayList<>();
       long size = file.size();
-      for (WalEntry run : mergeAdjacentEntries(entries)) {
+      for (WalEntry run : selectRuns(path, file, entries)) {
         if (run.position() <= size) {
           runs.add(run);
           size = Math.max(size, run.getEndPosition());
@@ -136,6 +147,18 @@ final class WalReplay {
     } catch (NoSuchFileException expected) {
       // The file has been pruned, renamed or deleted.
     }
+  }
+
+  /** Merges {@code entries}, or returns none if the file continues their prefix in another way. */
+  private List<WalEntry> selectRuns(Path path, FileChannel file, List<WalEntry> entries)
+      throws IOException {
+    List<WalEntry> runs = mergeAdjacentEntries(entries);
+    for (WalEntry run : isInherited ? runs : List.<WalEntry>of()) {
+      if (run.conflictsWith(path, file)) {
+        return List.of();
+      }
+    }
+    return runs;
   }
 
   private static boolean hasBytes(Path path, FileChannel file, WalEntry entry) throws IOException {

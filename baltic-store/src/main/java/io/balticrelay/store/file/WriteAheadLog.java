@@ -104,7 +104,7 @@ public final class WriteAheadLog {
       state = State.ENDING;
       isInherited = true;
       try {
-        replay.addEntries(file.readEntries());
+        replay.addInheritedEntries(file.readEntries());
       } catch (IOException e) {
         lock.setReadOnly("its file '" + FILE_NAME + "' is unreadable", e);
       }
