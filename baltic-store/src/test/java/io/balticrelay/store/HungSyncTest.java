@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.port.StoreException;
-import io.balticrelay.testing.ExpectedFailure;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -75,15 +74,16 @@ class HungSyncTest extends SmallStoreFixture {
   }
 
   @Test
-  @ExpectedFailure("every sync request covers the device's files, so acknowledgements wait too")
   void answersRequestOfChannelWhileSyncOfOutboxHangs() {
     List<StoreException> results = new ArrayList<>();
     runDuringHungDeviceSync(
         "outbox",
         () -> {
-          store.store.syncWrites(CHANNEL, results::add);
+          appendMessage(CHANNEL, 1);
+          store.store.syncChannelWrites(CHANNEL, results::add);
           store.runTasks();
-          assertThat(results).hasSize(1);
+          assertThat(results).containsExactly((StoreException) null);
+          assertThat(countDelivered(CHANNEL)).isEqualTo(2);
         });
   }
 

@@ -25,8 +25,8 @@ import org.jspecify.annotations.Nullable;
  * Syncs a store's modified files concurrently, on disk threads. One round runs at a time, and all
  * requests that arrive during it share the next. A channel whose sync hangs leaves the rounds until
  * that ends, and only the requests that cover it wait. The device's files leave them likewise;
- * every request covers those, but readers still get the channels' messages. Confined to the
- * protocol thread.
+ * every request but {@link #requestChannelSync} waits for those, and readers still get the
+ * channels' messages. Confined to the protocol thread.
  */
 public final class GroupCommitter {
   private static final int HUNG_TICK_COUNT = 6;
@@ -98,7 +98,13 @@ public final class GroupCommitter {
    * isCovered}.
    */
   public void requestFilteredSync(Predicate<ChannelId> isCovered, SyncCallback callback) {
-    requests.add(new Request(isCovered, callback));
+    requests.add(new Request(isCovered, true, callback));
+    startRoundIfIdle();
+  }
+
+  /** Like {@link #requestSync}, but does not wait for a hung sync of the device's files. */
+  public void requestChannelSync(ChannelId channel, SyncCallback callback) {
+    requests.add(new Request(channel::equals, false, callback));
     startRoundIfIdle();
   }
 
@@ -196,8 +202,7 @@ public final class GroupCommitter {
     if (runningRound != null
         || isClosed
         || !(hasUnrequestedWrites
-            || (!isDeviceSyncHung()
-                && requests.stream().anyMatch(request -> !request.coversAny(hungChannels))))) {
+            || requests.stream().anyMatch(request -> !request.coversAny(hungChannels)))) {
       return;
     }
     hasUnrequestedWrites = false;
@@ -303,8 +308,7 @@ public final class GroupCommitter {
   }
 
   private final class Round {
-    final List<Request> coveredRequests =
-        isDeviceSyncHung() ? List.of() : new ArrayList<>(requests);
+    final List<Request> coveredRequests = new ArrayList<>(requests);
     final Set<@Nullable ChannelId> skippedChannels = new HashSet<>(hungChannels);
     final List<FileSync> syncs = new ArrayList<>();
     final AtomicInteger nextIndex = new AtomicInteger();
@@ -375,17 +379,20 @@ public final class GroupCommitter {
 
   private static final class Request {
     final Predicate<ChannelId> isCovered;
+    final boolean awaitsDevice;
     final SyncCallback callback;
     @Nullable StoreException failure;
 
-    Request(Predicate<ChannelId> isCovered, SyncCallback callback) {
+    Request(Predicate<ChannelId> isCovered, boolean awaitsDevice, SyncCallback callback) {
+      this.awaitsDevice = awaitsDevice;
       this.isCovered = isCovered;
       this.callback = callback;
     }
 
     boolean coversAny(Collection<@Nullable ChannelId> channels) {
       return !channels.isEmpty()
-          && channels.stream().anyMatch(channel -> channel == null || isCovered.test(channel));
+          && channels.stream()
+              .anyMatch(channel -> channel == null ? awaitsDevice : isCovered.test(channel));
     }
   }
 
