@@ -20,7 +20,7 @@ verified, so they count for 3 minutes after the first item, a new statement or a
 A faulty peer can delay `caughtUp` by 3 minutes for each link, and by longer while it signs new statements within its quota.
 
 **Not covered.** The rule withholds a claim, and withdraws none. A device that reaches the holder only through a waiting peer still times out
-after 15 s. Names still delay messages.
+after 15 s. Names still delay messages. The first two were [fixed later](../bugs/order/indirect-follower-claims-caught-up.md).
 
 **Test.** `SlowComparisonTest`; its four cases of `awaitsHolderBesideAnEmptyPeer` failed before.
 

@@ -5,6 +5,7 @@ import io.balticrelay.protocol.channel.NodeContext;
 import io.balticrelay.protocol.context.Timer;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.Dependency;
+import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.protocol.port.StateStore;
 import io.balticrelay.protocol.retention.FeedBounds;
 import io.balticrelay.protocol.retention.FloorNegotiator;
@@ -129,8 +130,7 @@ final class DependencyEvidence {
             ? candidates.size() < MAX_ENTRY_COUNT
             : dependency.sequence() > previous.dependency().sequence()
                 && (isFromBacklog || !isMissing(author, previous.dependency()));
-    Dependency erased = forgotten.get(author);
-    boolean isErased = erased != null && dependency.sequence() <= erased.sequence();
+    boolean isErased = isForgotten(author, dependency);
     if (isUseful && !isErased && isMissing(author, dependency)) {
       int delayMillis = isFromBacklog ? BACKLOG_DELAY_MILLIS : LIVE_DELAY_MILLIS;
       Dependency merged =
@@ -158,6 +158,25 @@ final class DependencyEvidence {
               mergeDependencies(lower, dependency), context.getTimeMillis() + LIVE_DELAY_MILLIS));
       putCandidate(chain, previous); // Writes both.
     }
+  }
+
+  /** An author that has lost its feed reuses the sequence numbers, with later timestamps. */
+  private boolean isForgotten(MemberId author, Dependency dependency) {
+    Dependency erased = forgotten.get(author);
+    return erased != null
+        && dependency.sequence() <= erased.sequence()
+        && (erased.timestampMillis() == 0
+            || dependency.timestampMillis() <= erased.timestampMillis());
+  }
+
+  /** The present time stands in for the timestamp of a saved length or of a private post. */
+  private void forgetDependency(MemberId author, Dependency dependency) {
+    boolean isTimed = dependency.timestampMillis() > 0 && !dependency.isLength();
+    long timestampMillis = isTimed ? 0 : MessageHeader.clampTimestamp(context.getWallTimeMillis());
+    forgotten.merge(
+        author,
+        dependency.withTimestamp(Math.max(dependency.timestampMillis(), timestampMillis)),
+        DependencyEvidence::mergeDependencies);
   }
 
   private Chain selectChain(MemberId author, long chainId) {
@@ -248,7 +267,7 @@ final class DependencyEvidence {
             new Chain(author, Long.MIN_VALUE), true, new Chain(author, Long.MAX_VALUE), true);
     for (Dependency dependency : expired.values()) {
       if (forgotten.size() < MAX_ENTRY_COUNT) {
-        forgotten.merge(author, dependency, DependencyEvidence::mergeDependencies);
+        forgetDependency(author, dependency);
       }
       isDirty = true;
       isForgottenDirty = true;
@@ -263,9 +282,7 @@ final class DependencyEvidence {
     if (forgotten.size() + dependencies.size() > MAX_ENTRY_COUNT) {
       forgotten.clear();
     }
-    dependencies.forEach(
-        (chain, dependency) ->
-            forgotten.merge(chain.author, dependency, DependencyEvidence::mergeDependencies));
+    dependencies.forEach((chain, dependency) -> forgetDependency(chain.author, dependency));
     dependencies.clear();
     candidates.clear();
     nextCandidates.clear();

@@ -2,6 +2,7 @@ package io.balticrelay.protocol.reconciliation;
 
 import io.balticrelay.protocol.channel.Channel;
 import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.message.MessageRange;
 import io.balticrelay.protocol.port.ChannelLog;
 import io.balticrelay.protocol.port.ChannelLog.DamagedSpan;
 import io.balticrelay.protocol.port.StateStore;
@@ -47,13 +48,42 @@ final class ForgottenDamage {
     if (!damaged.stream().allMatch(this::isForgotten)) {
       List<DamagedSpan> all = new ArrayList<>(spans);
       damaged.stream().filter(span -> !isForgotten(span)).forEach(all::add);
-      state.writeValue(
-          STATE_KEY,
-          WireWriter.encodeValue(writer -> writer.writeList(all, ForgottenDamage::writeSpan)));
+      channel.getContext().getPendingStateWrites().writeUpdates(channel.getId());
+      state.writeValue(STATE_KEY, encodeSpans(all));
       channel.getContext().requestSync();
       spans = all;
       log.setForgottenSpans(spans);
     }
+  }
+
+  /** Stops covering the messages that {@code range} has repaired, so that new damage counts. */
+  void removeRepairedMessages(MessageRange range) {
+    if (spans.stream()
+        .anyMatch(
+            span ->
+                span.author().equals(range.author())
+                    && span.firstSequence() <= range.getLastSequence()
+                    && span.lastSequence() >= range.firstSequence())) {
+      channel.getContext().tryStoreOperation(() -> retainDamagedMessages(range.author()));
+    }
+  }
+
+  private void retainDamagedMessages(MemberId author) {
+    List<DamagedSpan> retained = new ArrayList<>(spans);
+    retained.removeIf(span -> span.author().equals(author));
+    log.getDamagedSpans().stream()
+        .filter(span -> span.author().equals(author) && isForgotten(span))
+        .forEach(retained::add);
+    spans = retained;
+    log.setForgottenSpans(spans);
+    channel
+        .getContext()
+        .getPendingStateWrites()
+        .submitUpdate(channel.getId(), STATE_KEY, encodeSpans(spans));
+  }
+
+  private static byte[] encodeSpans(List<DamagedSpan> spans) {
+    return WireWriter.encodeValue(writer -> writer.writeList(spans, ForgottenDamage::writeSpan));
   }
 
   /**

@@ -59,6 +59,31 @@ class DependencyEvidenceTest {
   }
 
   @Test
+  void forgottenDependencyHidesNoLaterPostWithItsSequenceNumber() {
+    postJobAndChat(true);
+    linkReader();
+    reader.service.forgetBacklog(JOBS);
+    jobHolders.forEach(FakeDevice::restartWithEmptyDisk);
+    jobHolders.forEach(holder -> holder.service.followChannel(JOBS));
+    author.restartWithEmptyDisk();
+    author.service.followChannel(CHAT);
+    author.service.followChannel(JOBS);
+    fleet.linkToAll(author, chatHolders);
+    fleet.linkToAll(author, jobHolders);
+    fleet.advanceTime(30_000);
+    author.service.forgetBacklog(JOBS);
+    assertThat(getJobsState()).isEqualTo(SyncState.CURRENT);
+
+    author.service.postMessage(JOBS, fleet.createPost(10), failure -> {});
+    fleet.advanceTime(20_000);
+    author.postMessage();
+    fleet.advanceTime(30_000);
+
+    assertThat(author.store.openLog(JOBS).getHeads(author.id).get(0).sequence()).isEqualTo(1);
+    assertThat(getJobsState()).isEqualTo(SyncState.BEHIND);
+  }
+
+  @Test
   void ignoresUnsavedDependency() {
     postJobAndChat(false);
     linkReader();

@@ -128,7 +128,7 @@ class IndirectSourceTest {
     assertThat(isCaughtUp(follower)).isTrue();
   }
 
-  private static StatusFrame createFalseReport() {
+  static StatusFrame createFalseReport() {
     AntiEntropySchema.Status fields =
         AntiEntropySchema.Status.newBuilder()
             .setSourceDistance(1)

@@ -37,6 +37,7 @@ class PeerInputFuzzTest {
       }
       frames.add(bytes);
     }
+    frames.add(LinkedPair.encodeFrame(IndirectSourceTest.createFalseReport()));
     return addMutations(frames);
   }
 
