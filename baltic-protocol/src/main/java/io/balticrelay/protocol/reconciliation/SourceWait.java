@@ -13,7 +13,10 @@ import io.balticrelay.protocol.channel.StatusFrame;
 final class SourceWait {
   private static final int MAX_DISTANCE = 4;
 
-  /** A shorter wait is not reported for the sake of current peers alone. */
+  /** Most comparisons end sooner. A peer without a seed waits this long before its claim. */
+  private static final int MIN_REPORT_DELAY_MILLIS = 1_000;
+
+  /** A shorter wait is reported only where no current peer can correct a claim. */
   private static final int REPORT_DELAY_MILLIS = 5_000;
 
   /** The time for which reports count while no backlog arrives, since a faulty peer's never end. */
@@ -25,6 +28,7 @@ final class SourceWait {
   private static final long UNSET = Long.MAX_VALUE;
 
   private final Channel channel;
+  private boolean hasSeed;
   private long directMessageCount;
   private long directStartMillis = UNSET;
   private AwaitedSource relayedSource = AwaitedSource.NONE;
@@ -45,6 +49,7 @@ final class SourceWait {
   void updateWait(long messageCount, boolean hasSeed) {
     long nowMillis = channel.getContext().getTimeMillis();
     directMessageCount = messageCount;
+    this.hasSeed = hasSeed;
     directStartMillis = exceedsLog(messageCount) ? Math.min(directStartMillis, nowMillis) : UNSET;
     AwaitedSource reported = hasSeed ? AwaitedSource.NONE : findNearestSource();
     if (reported.distance() > 0) {
@@ -97,12 +102,12 @@ final class SourceWait {
    */
   AwaitedSource getSource() {
     long waitMillis = channel.getContext().getTimeMillis() - directStartMillis;
-    return waitMillis >= 0
+    return waitMillis >= MIN_REPORT_DELAY_MILLIS
             && channel.countPeers(
                     peer ->
                         peer.getStatus() != null
                             && peer.getStatus().messageCount() < directMessageCount
-                            && (!peer.isCaughtUp() || waitMillis >= REPORT_DELAY_MILLIS))
+                            && (!(hasSeed || peer.isCaughtUp()) || waitMillis >= REPORT_DELAY_MILLIS))
                 > 0
         ? new AwaitedSource(1, directMessageCount)
         : relayedSource;

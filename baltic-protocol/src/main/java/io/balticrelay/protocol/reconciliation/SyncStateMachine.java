@@ -355,9 +355,11 @@ final class SyncStateMachine {
                 && getReportedCount(peer) > channel.getLog().getMessageCount()));
   }
 
+  /** Returns whether the link has lately delivered a backlog that may delay this channel's. */
   private boolean isDeliveringBacklog(ChannelPeer peer) {
     long deliveryMillis = peer.getLink().getBacklogDeliveryMillis();
     return deliveryMillis >= 0
+        && (!peer.isCompared() || deliveryMillis > missingFeeds.getAnnouncer(peer).verifiedMillis)
         && context.getTimeMillis() - deliveryMillis < DELIVERY_IDLE_TIMEOUT_MILLIS;
   }
 
