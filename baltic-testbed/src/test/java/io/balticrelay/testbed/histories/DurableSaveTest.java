@@ -1,5 +1,6 @@
 package io.balticrelay.testbed.histories;
 
+import java.nio.charset.StandardCharsets;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.balticrelay.node.MessageId;
@@ -105,6 +106,18 @@ class DurableSaveTest {
     world.runFor(2_000);
 
     assertThat(receipt.saved()).isCompleted();
+  }
+
+  @Test
+  void savedLengthSurvivesAPowerLossAfterADisconnect() throws IOException {
+    world.awaitResult(postMessage().saved());
+    author.setDisconnected(true);
+    world.runFor(SETTLE_MILLIS);
+
+    author.losePower();
+
+    assertThat(Files.readString(author.directory.resolve("store/state"), StandardCharsets.ISO_8859_1))
+        .contains("watermark-" + ChannelId.fromName(CHANNEL));
   }
 
   @Test
