@@ -88,6 +88,7 @@ final class Operations {
     addOperation(Feature.ATTACHMENTS, 6, attachments::putAttachment);
     addOperation(Feature.ATTACHMENTS, 5, attachments::openAttachment);
     addOperation(Feature.ATTACHMENTS, 2, attachments::deleteAttachment);
+    addOperation(Feature.ERASURES, 2, new ErasureSteps(world)::eraseDevices);
     ShortSyncSteps shortSyncs =
         new ShortSyncSteps(world, this::startPosts, attachments, this::writeStatement);
     addOperation(Feature.SHORT_SYNCS, 5, shortSyncs::syncAndClose);
