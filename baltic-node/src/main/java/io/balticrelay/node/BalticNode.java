@@ -267,6 +267,12 @@ public abstract class BalticNode implements AutoCloseable {
   /** Returns the node's state, its links, and the progress of each followed channel. */
   public abstract CompletableFuture<NodeStatus> getStatus();
 
+  /**
+   * Like {@link #getStatus}, but {@link NodeStatus#unconfirmedChannels} counts a copy only at a
+   * peer that answers a request of this call within 5 s. Use it before erasing a device.
+   */
+  public abstract CompletableFuture<NodeStatus> probeStatus();
+
   /** Returns an offer as text, to pass by hand to a member with which no broker is shared. */
   public abstract CompletableFuture<String> createInvite();
 

@@ -2,6 +2,7 @@ package io.balticrelay.cli.device;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import io.balticrelay.node.ChannelNames;
 import io.balticrelay.node.identity.DeviceIdentity;
 import java.io.IOException;
@@ -72,6 +73,22 @@ final class ApiClient {
 
   JsonNode getStatus() throws IOException {
     return sendRequest("GET", "/v1/status");
+  }
+
+  /** Returns the status with probed copies. A node of an earlier release confirms none. */
+  JsonNode probeStatus() throws IOException {
+    HttpURLConnection request = createRequest("GET", "/v1/status?probe=true");
+    if (request.getResponseCode() != HttpURLConnection.HTTP_BAD_REQUEST) {
+      return readJson(request);
+    }
+    JsonNode status = getStatus();
+    ArrayNode unconfirmedIds = status.withArrayProperty("unconfirmedChannels");
+    for (JsonNode channel : status.path("channels")) {
+      if (unconfirmedIds.valueStream().noneMatch(channel.path("id")::equals)) {
+        unconfirmedIds.add(channel.path("id"));
+      }
+    }
+    return status;
   }
 
   JsonNode sendRequest(String method, String target) throws IOException {

@@ -44,14 +44,14 @@ public final class StatusCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    JsonNode status =
-        awaitsCatchUp ? awaitCatchUp() : ApiClient.forDataDirectory(data.directory).getStatus();
+    boolean hasTimedOut = awaitsCatchUp && !isCaughtUp(awaitCatchUp());
+    JsonNode status = ApiClient.forDataDirectory(data.directory).probeStatus();
     if (json.isEnabled) {
       JsonOption.printLine(status.toString());
     } else {
       printStatus(status);
     }
-    if (awaitsCatchUp && !isCaughtUp(status)) {
+    if (hasTimedOut) {
       System.err.println("baltic: not caught up within " + timeoutSeconds + " s");
       return ExitCodes.FAILURE;
     }

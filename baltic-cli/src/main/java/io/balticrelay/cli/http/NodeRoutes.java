@@ -40,10 +40,12 @@ final class NodeRoutes {
     router.addRoute("GET", "/metrics", (exchange, path) -> sendMetrics(exchange));
     router.addRoute(
         "GET",
-        "/v1/status",
+        "/v1/status?probe",
         (exchange, path) ->
             exchange.sendJsonWhenComplete(
-                node.getStatus()
+                (exchange.getBooleanParameter("probe", false)
+                        ? node.probeStatus()
+                        : node.getStatus())
                     .thenCombine(
                         node.getAttachments().getSummary().exceptionally(failure -> null),
                         NodeRoutes::describeStatus)));

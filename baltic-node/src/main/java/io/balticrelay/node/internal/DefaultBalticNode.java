@@ -40,6 +40,7 @@ import io.balticrelay.protocol.membership.Membership;
 import io.balticrelay.protocol.messaging.Messaging;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
 import io.balticrelay.protocol.port.MessageStore.SyncCallback;
+import io.balticrelay.protocol.replication.CopyProbe;
 import io.balticrelay.protocol.signaling.TooManyInvitesException;
 import io.balticrelay.protocol.sync.Digest;
 import java.time.Duration;
@@ -441,12 +442,21 @@ public final class DefaultBalticNode extends BalticNode {
 
   @Override
   public CompletableFuture<NodeStatus> getStatus() {
-    return futures.publishResult(
-        engine
-            .diskReads
-            .supplyResult(engine.store::getDiskUsage)
-            .thenCompose(
-                usage -> engine.calls.supplyResult(() -> StatusReader.readStatus(engine, usage))));
+    return futures.publishResult(readStatus(null));
+  }
+
+  @Override
+  public CompletableFuture<NodeStatus> probeStatus() {
+    return futures.publishResult(StatusReader.probeCopies(engine).thenCompose(this::readStatus));
+  }
+
+  private CompletableFuture<NodeStatus> readStatus(@Nullable CopyProbe probe) {
+    return engine
+        .diskReads
+        .supplyResult(engine.store::getDiskUsage)
+        .thenCompose(
+            usage ->
+                engine.calls.supplyResult(() -> StatusReader.readStatus(engine, usage, probe)));
   }
 
   @Override

@@ -8,22 +8,39 @@ import io.balticrelay.protocol.discovery.NetworkProblem;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.membership.Membership;
 import io.balticrelay.protocol.messaging.Messaging;
+import io.balticrelay.protocol.replication.CopyProbe;
 import io.balticrelay.protocol.retention.RetentionPolicy;
 import io.balticrelay.store.ChannelReader;
 import io.balticrelay.store.DiskUsage;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Takes a {@link NodeStatus} on the protocol thread. */
 final class StatusReader {
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(5);
+
   private StatusReader() {}
 
-  static NodeStatus readStatus(NodeEngine engine, DiskUsage usage) {
+  /** Completes once an answer confirms each copy that the peers' statuses show, or at a timeout. */
+  static CompletableFuture<CopyProbe> probeCopies(NodeEngine engine) {
+    Messaging messaging = engine.protocol.getMessaging();
+    CopyProbe probe = new CopyProbe();
+    return ConditionPoller.pollState(
+        engine.calls,
+        engine.scheduler,
+        PROBE_TIMEOUT,
+        () -> probe,
+        unused -> messaging.listUnconfirmedLogs(probe).equals(messaging.listUnconfirmedLogs()));
+  }
+
+  static NodeStatus readStatus(NodeEngine engine, DiskUsage usage, @Nullable CopyProbe probe) {
     engine.subscriptions.refreshHeldCounts();
     Membership membership = engine.protocol.getMembership();
     Map<String, ChannelProgress> channels = new LinkedHashMap<>();
@@ -57,13 +74,16 @@ final class StatusReader {
         Collections.unmodifiableMap(unsavedCounts),
         listUncountedChannels(engine),
         engine.protocol.getMessaging().isRetiring(),
-        listUnconfirmedChannels(engine),
+        listUnconfirmedChannels(engine, probe),
         engine.traffic.readTraffic());
   }
 
-  private static List<ChannelId> listUnconfirmedChannels(NodeEngine engine) {
+  private static List<ChannelId> listUnconfirmedChannels(
+      NodeEngine engine, @Nullable CopyProbe probe) {
+    Messaging messaging = engine.protocol.getMessaging();
     Set<ChannelId> channels =
-        new LinkedHashSet<>(engine.protocol.getMessaging().listUnconfirmedLogs());
+        new LinkedHashSet<>(
+            probe == null ? messaging.listUnconfirmedLogs() : messaging.listUnconfirmedLogs(probe));
     channels.addAll(engine.attachments.listUnconfirmedChannels());
     return List.copyOf(channels);
   }

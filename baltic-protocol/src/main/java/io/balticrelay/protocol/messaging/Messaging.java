@@ -15,6 +15,7 @@ import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.message.VerifiedRange;
 import io.balticrelay.protocol.port.MessageStore;
 import io.balticrelay.protocol.reconciliation.RequestedComparison;
+import io.balticrelay.protocol.replication.CopyProbe;
 import io.balticrelay.protocol.replication.UnsavedPost;
 import io.balticrelay.protocol.sync.Digest;
 import java.util.List;
@@ -202,6 +203,11 @@ public interface Messaging {
    * #startRetirement}, that fewer than three members have acknowledged.
    */
   List<ChannelId> listUnconfirmedLogs();
+
+  /**
+   * Like {@link #listUnconfirmedLogs()}, but a peer's copy counts once it answers {@code probe}.
+   */
+  List<ChannelId> listUnconfirmedLogs(CopyProbe probe);
 
   /** On a metered network, the device serves a backlog only to peers that have no other source. */
   void setMetered(boolean isMetered);

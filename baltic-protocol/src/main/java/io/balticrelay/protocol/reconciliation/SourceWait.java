@@ -107,7 +107,8 @@ final class SourceWait {
                     peer ->
                         peer.getStatus() != null
                             && peer.getStatus().messageCount() < directMessageCount
-                            && (!(hasSeed || peer.isCaughtUp()) || waitMillis >= REPORT_DELAY_MILLIS))
+                            && (!(hasSeed || peer.isCaughtUp())
+                                || waitMillis >= REPORT_DELAY_MILLIS))
                 > 0
         ? new AwaitedSource(1, directMessageCount)
         : relayedSource;

@@ -1,6 +1,5 @@
 package io.balticrelay.testbed.histories;
 
-import java.nio.charset.StandardCharsets;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.balticrelay.node.MessageId;
@@ -8,6 +7,7 @@ import io.balticrelay.node.PostReceipt;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.store.UnsyncedWrites.WriteFault;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Random;
@@ -116,7 +116,8 @@ class DurableSaveTest {
 
     author.losePower();
 
-    assertThat(Files.readString(author.directory.resolve("store/state"), StandardCharsets.ISO_8859_1))
+    assertThat(
+            Files.readString(author.directory.resolve("store/state"), StandardCharsets.ISO_8859_1))
         .contains("watermark-" + ChannelId.fromName(CHANNEL));
   }
 

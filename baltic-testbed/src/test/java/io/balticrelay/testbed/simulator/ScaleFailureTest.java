@@ -1,6 +1,5 @@
 package io.balticrelay.testbed.simulator;
 
-import io.balticrelay.testing.ExpectedFailure;
 import static io.balticrelay.testbed.simulator.Simulations.CREW;
 import static io.balticrelay.testbed.simulator.Simulations.addLaptops;
 import static io.balticrelay.testbed.simulator.Simulations.addOfflinePhone;
@@ -25,6 +24,7 @@ import io.balticrelay.testbed.workload.Micros;
 import io.balticrelay.testbed.workload.Workload;
 import io.balticrelay.testbed.workload.generator.GeneratorOptions;
 import io.balticrelay.testbed.workload.generator.WorkloadGenerator;
+import io.balticrelay.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
