@@ -293,7 +293,9 @@ class ReadErrorTest extends SmallStoreFixture {
     store.advanceTime(ReadErrorTimeout.LOSS_DELAY_TICK_COUNT);
 
     assertThat(store.getLog().findRepeatMarks(head.post(), null))
-        .isEqualTo(HeaderExtension.encodeRepeatMarks(true, false, List.of()));
+        .isEqualTo(
+            HeaderExtension.encodeRepeatMarks(true, false, List.of())
+                .concat(HeaderExtension.encodeUncheckedLength(head.sequence())));
     store.disk.isUnreadable = path -> false;
     assertThat(store.getLog().findRepeatMarks(head.post(), null))
         .isEqualTo(HeaderExtension.encodeRepeatMarks(true, true, List.of()));

@@ -3,6 +3,7 @@ package io.balticrelay.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.port.ChannelLog;
 import io.balticrelay.protocol.port.RangeQuery;
@@ -38,6 +39,7 @@ public final class TestStore implements Closeable {
   final List<StoreException> failures = new ArrayList<>();
   MigrationListener migrationListener = (doneBytes, totalBytes) -> {};
   Runnable protocolTaskListener = () -> {};
+  MemberId self = TestMessage.ALICE;
   public DiskStore store;
   int damageCount;
   int deliveryCount;
@@ -77,13 +79,7 @@ public final class TestStore implements Closeable {
     tasks.clear();
     store =
         DiskStore.open(
-            disk,
-            directory,
-            TestMessage.ALICE,
-            limits,
-            this::addProtocolTask,
-            tasks::add,
-            migrationListener);
+            disk, directory, self, limits, this::addProtocolTask, tasks::add, migrationListener);
     store.setFailureListener(failures::add);
     store.setDamageListener(channel -> damageCount++);
     store.setDeliveryListener(channel -> deliveryCount++);

@@ -117,7 +117,9 @@ class TombstoneTest {
   @Test
   void marksOwnPostAsPossibleRepeatIfBackupLacksItsTombstone() throws IOException {
     List<TestMessage> ownFeed = TestMessage.createTimedFeed(ALICE, 2);
-    ByteString expected = HeaderExtension.encodeRepeatMarks(true, false, List.of());
+    ByteString expected =
+        HeaderExtension.encodeRepeatMarks(true, false, List.of())
+            .concat(HeaderExtension.encodeUncheckedLength(1));
     store.appendSingly(ownFeed.subList(0, 1));
     pruneAll();
     for (Path run : TestStore.listFiles(store.directory, ".*tombstones")) {

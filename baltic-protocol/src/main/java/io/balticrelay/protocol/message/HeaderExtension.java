@@ -143,6 +143,25 @@ public final class HeaderExtension {
         .toByteString();
   }
 
+  /**
+   * Returns the field that confines {@code mayRepeat} of {@link #encodeRepeatMarks} to the messages
+   * up to {@code uncheckedLength}.
+   */
+  public static ByteString encodeUncheckedLength(long uncheckedLength) {
+    return ReplicationSchema.HeaderExtension.newBuilder()
+        .setUncheckedLength(uncheckedLength)
+        .build()
+        .toByteString();
+  }
+
+  /** Returns the highest sequence number that a possible repeat's original can have. */
+  public static long getUncheckedLength(MessageHeader header) {
+    ReplicationSchema.HeaderExtension fields = getFields(header);
+    return fields.getUncheckedLength() > 0 && !fields.getIsRepeat()
+        ? fields.getUncheckedLength()
+        : Long.MAX_VALUE;
+  }
+
   public static boolean isRepeat(@Nullable MessageHeader header) {
     return header != null && getFields(header).getIsRepeat();
   }

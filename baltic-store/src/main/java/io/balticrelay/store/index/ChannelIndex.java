@@ -310,21 +310,24 @@ public final class ChannelIndex {
 
   /**
    * Returns whether readers have had only a part of the history below the pruned floor of the empty
-   * {@code branch}, and had none when that was added.
+   * {@code branch} since that was added.
    */
   private boolean followsPartialHistory(Feed feed, Branch branch) throws IOException {
     if (!branch.isEmpty() || !branch.hasOpenFloor() || !branch.isFloorFromRetention()) {
       return false;
     }
-    for (Branch other :
-        feed.getBranches().subList(branch.getIndex() + 1, feed.getBranches().size())) {
+    for (Branch other : feed.getBranches()) {
       if (other.hasSequence(other.getLastSequence())
-          && other.getLastSequence() < branch.getFloorSequence()
-          && view.getExtent(
-                      feed.getAuthor().value(), other.getIndex(), other.getFirstHeldSequence())
-                  .getArrival()
-              == Arrival.RECOVERED) {
-        return true;
+          && other.getLastSequence() < branch.getFloorSequence()) {
+        long sequence =
+            other.getIndex() > branch.getIndex()
+                ? other.getFirstHeldSequence()
+                : other.getLastSequence();
+        Extent extent = view.getExtent(feed.getAuthor().value(), other.getIndex(), sequence);
+        if (extent.getArrival() == Arrival.RECOVERED
+            && extent.getPosition() > branch.getStartPosition()) {
+          return true;
+        }
       }
     }
     return false;

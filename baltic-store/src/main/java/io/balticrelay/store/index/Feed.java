@@ -186,6 +186,15 @@ public final class Feed {
     return sequences;
   }
 
+  /** Returns the highest sequence number that the log has held and pruned, or 0. */
+  public long getPrunedLength() {
+    long length = 0;
+    for (Branch branch : branches) {
+      length = branch.isPruned() ? Math.max(length, branch.getFloorSequence()) : length;
+    }
+    return length;
+  }
+
   public List<FeedFloor> getFloors() {
     List<FeedFloor> floors = new ArrayList<>(0);
     for (Branch branch : branches) {

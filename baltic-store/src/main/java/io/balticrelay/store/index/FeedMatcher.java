@@ -1,5 +1,6 @@
 package io.balticrelay.store.index;
 
+import com.google.protobuf.ByteString;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.message.Dependency;
 import io.balticrelay.protocol.message.FeedFloor;
@@ -30,6 +31,9 @@ import org.jspecify.annotations.Nullable;
  * damaged candidate, and the replay of store format 2, whose offsets must not change.
  */
 public final class FeedMatcher {
+  /** Bounds the size of a header. */
+  private static final int MAX_KNOWN_BRANCH_COUNT = 16;
+
   private final Feed feed;
   private final RecordReader records;
   private final IndexView.FeedCursor extents;
@@ -141,7 +145,8 @@ public final class FeedMatcher {
     if (!tombstones.hasDroppedRows() && lostMillis < 0) {
       return false;
     }
-    boolean mayRepeat = mayRepeatWithoutFork(range, hasRetention);
+    // Only a message that the log has had can be the original of a duplicate.
+    boolean mayRepeat = mayRepeatWithoutFork(range, hasRetention, findLowestSequence());
     List<Integer> sideBranchEnds =
         feed.listSideBranchEnds(
             new FeedPosition(feed.getAuthor(), range.firstSequence() - 1, range.previousHash()));
@@ -346,6 +351,31 @@ public final class FeedMatcher {
     return skippedCount;
   }
 
+  /** Implements {@link ChannelLog#findRepeatMarks} for the own feed. */
+  public ByteString findRepeatMarks(Post post, @Nullable FeedPosition head, Tombstones tombstones)
+      throws IOException {
+    long prunedLength = feed.getPrunedLength();
+    long uncheckedLength =
+        prunedLength == 0
+            ? 0
+            : tombstones.findLostOwnLength(records.getView().getFloor().lastOffset(), prunedLength);
+    for (Branch branch : feed.getBranches()) {
+      if (branch.isDetached()) {
+        uncheckedLength = Math.max(uncheckedLength, branch.getFirstSequence() - 1);
+      }
+    }
+    boolean isRepeat = PostCopies.hasTombstone(tombstones, feed.getAuthor(), post);
+    List<Integer> branchEnds = head == null ? List.of() : feed.listSideBranchEnds(head);
+    ByteString marks =
+        HeaderExtension.encodeRepeatMarks(
+            uncheckedLength > 0,
+            isRepeat,
+            branchEnds.subList(0, Math.min(branchEnds.size(), MAX_KNOWN_BRANCH_COUNT)));
+    return uncheckedLength == 0 || isRepeat
+        ? marks
+        : marks.concat(HeaderExtension.encodeUncheckedLength(uncheckedLength));
+  }
+
   /** Returns the branch on which the message is available or is the floor, or null. */
   @Nullable Branch findAttachment(long sequence, Hash hash) throws IOException {
     for (int index = 0; index < feed.getBranches().size(); index++) {
@@ -503,7 +533,7 @@ public final class FeedMatcher {
     int branchIndex = previous == null ? Placement.NO_BRANCH : previous.getIndex();
     long branchEnd = previous == null ? -1 : previous.getLastSequence();
     boolean mayRepeat =
-        append != null && mayRepeatWithoutFork(append.verified().range(), append.hasRetention());
+        append != null && mayRepeatWithoutFork(append.verified().range(), append.hasRetention(), 0);
     if (!mayRepeat
         && (branchCount == 0 || (branchCount == 1 && branchEnd == header.firstSequence() - 1))) {
       return 1; // The usual case. A new header's placements name the first branch.
@@ -561,10 +591,23 @@ public final class FeedMatcher {
     return branchCount;
   }
 
-  /** Below a floor, a message may be the original of a repeat that the log already has. */
-  private boolean mayRepeatWithoutFork(MessageRange range, boolean hasRetention)
+  /** Returns the lowest sequence number that the log holds or has pruned, if it has any. */
+  private long findLowestSequence() {
+    return feed.getBranches().stream()
+        .filter(branch -> !branch.isEmpty())
+        .mapToLong(Branch::getFirstSequence)
+        .min()
+        .orElse(MessageHeader.MAX_CLOCK);
+  }
+
+  /**
+   * Below a floor, a message may be the original of a repeat that the log already has.
+   *
+   * @param minSequence the lowest sequence number of an original that matters
+   */
+  private boolean mayRepeatWithoutFork(MessageRange range, boolean hasRetention, long minSequence)
       throws IOException {
-    return hasPossibleRepeat(range.posts(), hasRetention)
+    return hasPossibleRepeat(range.posts(), hasRetention, minSequence)
         || precedesDetachedBranch(range.firstSequence());
   }
 
@@ -579,12 +622,15 @@ public final class FeedMatcher {
   }
 
   /** A post of release 0.1.0 has no header to mark, and its retry may be unmarked. */
-  private boolean hasPossibleRepeat(List<Post> posts, boolean hasRetention) throws IOException {
+  private boolean hasPossibleRepeat(List<Post> posts, boolean hasRetention, long minSequence)
+      throws IOException {
     for (int index = 0; index < posts.size(); index++) {
       MessageHeader header = posts.get(index).header();
       if (header == null
           ? hasRetention || !feed.getFloors().isEmpty()
-          : (HeaderExtension.isPossibleRepeat(header) || mayBeRetry(header, posts.get(0)))) {
+          : ((HeaderExtension.isPossibleRepeat(header)
+                  && HeaderExtension.getUncheckedLength(header) >= minSequence)
+              || mayBeRetry(header, posts.get(0)))) {
         return true;
       }
     }

@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A blocked Bloom filter of the posts whose tombstones a cache has dropped. Each row has the index
- * and the words of one block. The block count is a power of two, so that it can follow the limit.
+ * and the words of one block. The block count is a power of two, so that it can grow with the
+ * limit. It never shrinks: the false positives of a folded filter would stay at any later limit.
  */
 final class TombstoneFilter {
   private static final int BLOCK_WORD_COUNT = 32;
@@ -16,18 +17,31 @@ final class TombstoneFilter {
   /** Bounds the heap of an update. */
   private static final long MAX_BYTES = 4 << 20;
 
+  /** The size during {@code evict}, which leaves no limit. It is that of a limit of 8 MiB. */
+  private static final long DEFAULT_BYTES = 256 << 10;
+
   private final long[][] rows;
 
-  /** Copies the filter in {@code source} into one of at most {@code maxBytes}, or of one block. */
+  /** Copies the filter in {@code source}, and enlarges it to at most {@code maxBytes}. */
   TombstoneFilter(@Nullable SortedRun source, long maxBytes) throws IOException {
-    int blockCount = (int) Long.highestOneBit(Math.min(maxBytes, MAX_BYTES) / BLOCK_BYTES);
-    rows = new long[Math.max(1, blockCount)][1 + BLOCK_WORD_COUNT];
+    long filterBytes = maxBytes == 0 ? DEFAULT_BYTES : Math.max(maxBytes, BLOCK_BYTES);
+    filterBytes = Math.max(filterBytes, source == null ? 0 : countBlocks(source) * BLOCK_BYTES);
+    int blockCount = (int) Long.highestOneBit(Math.min(filterBytes, MAX_BYTES) / BLOCK_BYTES);
+    rows = new long[blockCount][1 + BLOCK_WORD_COUNT];
     try {
       if (source != null) {
         copyBlocks(source);
       }
     } catch (IndexDamagedException e) {
       Arrays.stream(rows).forEach(row -> Arrays.fill(row, -1));
+    }
+  }
+
+  private static long countBlocks(SortedRun run) throws IOException {
+    try {
+      return run.readRowCount();
+    } catch (IndexDamagedException e) {
+      return 0;
     }
   }
 

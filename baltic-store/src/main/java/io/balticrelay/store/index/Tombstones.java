@@ -8,6 +8,7 @@ import io.balticrelay.store.context.StoreContext;
 import io.balticrelay.store.file.Disk;
 import io.balticrelay.store.record.Extent;
 import io.balticrelay.store.record.LogPrefix;
+import io.balticrelay.store.record.RecordHeader;
 import io.balticrelay.store.row.RowCursor;
 import io.balticrelay.store.row.Rows;
 import java.io.IOException;
@@ -29,7 +30,12 @@ import org.jspecify.annotations.Nullable;
  * KEY     the hash of an own post's idempotency key
  * KEYED   the id of an own post with such a key
  * OWN     the hash of POST again, for an own post; that of a lost one also for a missing run
+ * LENGTH  the highest own sequence number that may have no row, subtracted from Long.MAX_VALUE
+ * DAMAGED the post id's low half and the prefix hash's term of a message that was unreadable
  * </pre>
+ *
+ * <p>A cache drops old OFFSET and POST rows. It moves the others to permanent runs, outside its
+ * limit, since no bounded record recognizes the retry of every own post.
  */
 public final class Tombstones {
   public static final String SUFFIX = ".tombstones";
@@ -44,6 +50,8 @@ public final class Tombstones {
   private static final long KEY = 2;
   private static final long KEYED = 3;
   private static final long OWN = 4;
+  private static final long LENGTH = 5;
+  private static final long DAMAGED = 6;
   private static final long LOST_CONTENT_HASH = 0;
   private static final int KEY_LENGTH = 2;
   private static final int MAX_ROW_OFFSET_COUNT = 128;
@@ -53,7 +61,7 @@ public final class Tombstones {
 
   private final StoreContext context;
   private final Path directory;
-  private volatile RunList runs;
+  private volatile Runs runs;
 
   /** The rows of a {@link TombstoneFilter}, or null if no row was ever dropped. */
   private volatile @Nullable SortedRun filter;
@@ -64,6 +72,15 @@ public final class Tombstones {
 
   /** The size above which a cache drops its oldest run. The filter takes half as much again. */
   private volatile long maxBytes = Long.MAX_VALUE;
+
+  /** The permanent runs have only rows from {@link #KEY} on. */
+  private record Runs(RunList recent, RunList permanent) {
+    List<SortedRun> listOldestFirst() {
+      List<SortedRun> all = new ArrayList<>(permanent.runs());
+      all.addAll(recent.runs());
+      return all;
+    }
+  }
 
   public Tombstones(StoreContext context, Path directory) throws IOException {
     this.context = context;
@@ -80,20 +97,51 @@ public final class Tombstones {
     }
     filter = filters.isEmpty() ? null : filters.remove(filters.size() - 1);
     filters.forEach(replaced -> context.files().deleteFile(replaced.getPath()));
-    runs = new RunList(found);
+    List<SortedRun> permanent = new ArrayList<>();
+    for (SortedRun run : found) {
+      if (filter != null && isPermanent(run)) {
+        permanent.add(run);
+      }
+    }
+    found.removeAll(permanent);
+    runs = new Runs(new RunList(found), new RunList(permanent));
+  }
+
+  /** An unreadable run counts as recent, and its drop keeps the same rows. */
+  private static boolean isPermanent(SortedRun run) {
+    try {
+      long[] first = run.scanRows().readRow();
+      return first != null && first[0] >= KEY;
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  /**
+   * Returns the bytes that a cache's limit does not cover: the permanent runs, and the part of the
+   * filter that only an earlier, higher limit had space for.
+   */
+  public long countExemptBytes() {
+    SortedRun current = filter;
+    long filterBytes = current == null ? 0 : current.getFileBytes();
+    return countBytes(runs.permanent(), 0)
+        + (filterBytes > maxBytes ? filterBytes - maxBytes / 2 : 0);
   }
 
   public void setMaxBytes(long maxBytes) {
     this.maxBytes = maxBytes;
   }
 
-  private long countBytes(int start) {
-    return runs.runs().stream().skip(start).mapToLong(SortedRun::getFileBytes).sum();
+  private static long countBytes(RunList list, int start) {
+    return list.runs().stream().skip(start).mapToLong(SortedRun::getFileBytes).sum();
   }
 
-  /** Moves its posts to the filter, and keeps own rows and the offsets from {@code minOffset}. */
-  private void dropOldestRun(long minOffset) throws IOException {
-    SortedRun oldest = runs.runs().get(0);
+  /**
+   * Moves its posts to the filter. It keeps the offsets from {@code minOffset}, and {@code
+   * floorOffset}, which stays the log's floor if the pruning fails.
+   */
+  private void dropOldestRun(long floorOffset, long minOffset) throws IOException {
+    SortedRun oldest = runs.recent().runs().get(0);
     SortedRun previousFilter = filter;
     TombstoneFilter extended = new TombstoneFilter(previousFilter, maxBytes / 2);
     RowCursor posts = scanIntactRows(oldest, row -> row[0] == POST);
@@ -104,12 +152,38 @@ public final class Tombstones {
     if (previousFilter != null) {
       context.files().deleteFile(previousFilter.getPath());
     }
-    Predicate<long[]> isKept = row -> row[0] >= KEY || (row[0] == OFFSET && row[1] >= minOffset);
+    keepPermanentRows(oldest);
+    Predicate<long[]> isKept =
+        row -> row[0] == OFFSET && (row[1] >= minOffset || hasOffset(row, floorOffset));
     if (scanIntactRows(oldest, isKept).readRow() != null) {
-      writeRun(runs.runs().size(), scanIntactRows(oldest, isKept));
+      writeRun(false, runs.recent().runs().size(), scanIntactRows(oldest, isKept));
     }
-    runs = new RunList(new ArrayList<>(runs.runs().subList(1, runs.runs().size())));
+    List<SortedRun> remaining = new ArrayList<>(runs.recent().runs());
+    remaining.remove(0);
+    runs = new Runs(new RunList(remaining), runs.permanent());
     context.files().deleteFile(oldest.getPath());
+  }
+
+  private void keepPermanentRows(SortedRun run) throws IOException {
+    Predicate<long[]> isPermanent = row -> row[0] >= KEY;
+    long rowCount = 0;
+    for (RowCursor rows = scanIntactRows(run, isPermanent); rows.readRow() != null; ) {
+      rowCount++;
+    }
+    if (rowCount == 0) {
+      return;
+    }
+    try {
+      writeRun(
+          true, runs.permanent().findMergeStart(rowCount, 1), scanIntactRows(run, isPermanent));
+    } catch (IOException e) {
+      // A merge needs more space, and intact runs.
+      writeRun(true, runs.permanent().runs().size(), scanIntactRows(run, isPermanent));
+    }
+  }
+
+  private static boolean hasOffset(long[] row, long offset) {
+    return row[0] == OFFSET && offset <= row[1] && row[1] - offset < row.length - KEY_LENGTH;
   }
 
   private static RowCursor scanIntactRows(SortedRun run, Predicate<long[]> isIncluded)
@@ -160,11 +234,7 @@ public final class Tombstones {
         findRow(
             run -> {
               long[] next = run.seekRow(OFFSET, offset).readRow();
-              return next != null
-                      && next[0] == OFFSET
-                      && next[1] - offset < next.length - KEY_LENGTH
-                  ? next
-                  : null;
+              return next != null && hasOffset(next, offset) ? next : null;
             });
     if (row == null) {
       return null;
@@ -174,7 +244,10 @@ public final class Tombstones {
   }
 
   public boolean containsPost(MemberId author, Post post) throws IOException {
-    return !runs.runs().isEmpty() && containsPost(author, post.hashContent());
+    return !runs.recent().runs().isEmpty()
+        && (containsPost(author, post.hashContent())
+            || containsRow(
+                DAMAGED, Rows.joinWords(RecordHeader.hashMessage(author, post), (int) post.id())));
   }
 
   /** Takes a value of {@link Post#hashContent}. */
@@ -219,15 +292,47 @@ public final class Tombstones {
         || hasDamagedRun;
   }
 
-  /** Durably adds the messages from the floor of {@code records} to {@code position}. */
-  public synchronized void addMessages(RecordReader records, long position) throws IOException {
-    LogPrefix floor = records.getView().getFloor();
-    for (int count = runs.runs().size() - 1; count > 0 && countBytes(0) > maxBytes; count--) {
-      dropOldestRun(floor.lastOffset() - MIN_OFFSET_COUNT);
+  /**
+   * Returns the highest sequence number of a pruned own post that may have no row, or 0. Later
+   * prunings do not change it, so a draft that is signed again gets the same header.
+   *
+   * @param prunedLength {@link Feed#getPrunedLength} of the own feed
+   */
+  long findLostOwnLength(long floorOffset, long prunedLength) throws IOException {
+    if (!mayLackOwnPost(floorOffset)) {
+      return 0;
     }
+    long[] maxLength = {-1};
+    findRow(
+        run -> {
+          long[] row = run.seekRow(LENGTH, 0).readRow();
+          if (row != null && row[0] == LENGTH) {
+            maxLength[0] = Math.max(maxLength[0], Long.MAX_VALUE - row[1]);
+          }
+          return null;
+        });
+    return maxLength[0] < 0 || findEntry(floorOffset) == null || hasDamagedRun
+        ? prunedLength
+        : maxLength[0];
+  }
+
+  private static long[] createLengthRow(long sequence) {
+    return new long[] {LENGTH, Long.MAX_VALUE - sequence};
+  }
+
+  /**
+   * Durably adds the messages from the floor of {@code records} to {@code position}.
+   *
+   * @param ownPrunedLength {@link Feed#getPrunedLength} of the own feed at that floor
+   */
+  public synchronized void addMessages(RecordReader records, long position, long ownPrunedLength)
+      throws IOException {
+    LogPrefix floor = records.getView().getFloor();
     List<long[]> rows = new ArrayList<>();
-    if (floor.lastOffset() > 0 && findEntry(floor.lastOffset()) == null) {
+    if ((floor.lastOffset() > 0 && findEntry(floor.lastOffset()) == null)
+        || containsPost(context.self(), LOST_CONTENT_HASH)) {
       rows.add(new long[] {OWN, createPostRow(context.self().value(), LOST_CONTENT_HASH)[1]});
+      rows.add(createLengthRow(findLostOwnLength(floor.lastOffset(), ownPrunedLength)));
     }
     List<Long> words = new ArrayList<>();
     long offset = floor.lastOffset();
@@ -251,7 +356,15 @@ public final class Tombstones {
           rows.add(new long[] {OWN, rows.get(rows.size() - 1)[1]});
           if (message != null) {
             addKeyRows(message.getPost(), rows);
+          } else {
+            rows.add(createLengthRow(sequence));
           }
+        }
+        if (message == null && extent.isDelivered()) {
+          int term =
+              extent.getPrefixHash(sequence)
+                  - records.getView().getPrefixHash(extent.getOffset(sequence) - 1);
+          rows.add(new long[] {DAMAGED, Rows.joinWords(term, extent.getShortPostId(sequence))});
         }
       }
       while (offset < extent.getLastOffset()) {
@@ -273,6 +386,11 @@ public final class Tombstones {
     }
     moveOffsetRow(words, offset, rows);
     moveRowsToRun(rows);
+    for (int count = runs.recent().runs().size() - 1;
+        count > 0 && countBytes(runs.recent(), 0) > maxBytes;
+        count--) {
+      dropOldestRun(floor.lastOffset(), offset - MIN_OFFSET_COUNT);
+    }
   }
 
   /** Aborts the write in progress, waits for it, and prevents further writes. */
@@ -314,24 +432,28 @@ public final class Tombstones {
       return;
     }
     rows.sort(RowCursor::compareRows);
+    RunList recent = runs.recent();
     try {
-      int start = runs.findMergeStart(rows.size(), 1);
-      while (start < runs.runs().size() && countBytes(start) > maxBytes / 4) {
+      int start = recent.findMergeStart(rows.size(), 1);
+      while (start < recent.runs().size() && countBytes(recent, start) > maxBytes / 4) {
         start++; // Otherwise a cache would drop its newest rows with its oldest.
       }
-      writeRun(start, RowCursor.iterateRows(rows));
+      writeRun(false, start, RowCursor.iterateRows(rows));
     } catch (IOException e) {
       // A merge needs more space, and intact runs.
-      writeRun(runs.runs().size(), RowCursor.iterateRows(rows));
+      writeRun(false, recent.runs().size(), RowCursor.iterateRows(rows));
     }
     rows.clear();
   }
 
-  /** Replaces the runs from {@code start} with one that also has {@code rows}. */
-  private void writeRun(int start, RowCursor rows) throws IOException {
-    RunList base = runs;
+  /**
+   * Replaces the permanent or recent runs from {@code start} with one that also has {@code rows}.
+   */
+  private void writeRun(boolean isPermanent, int start, RowCursor rows) throws IOException {
+    RunList base = isPermanent ? runs.permanent() : runs.recent();
     SortedRun run = writeFile(SUFFIX, base.mergeRows(start, List.of(rows), KEY_LENGTH));
-    runs = base.replaceSuffix(start, run);
+    RunList merged = base.replaceSuffix(start, run);
+    runs = isPermanent ? new Runs(runs.recent(), merged) : new Runs(merged, runs.permanent());
     base.runs()
         .subList(start, base.runs().size())
         .forEach(replaced -> context.files().deleteFile(replaced.getPath()));
@@ -359,10 +481,11 @@ public final class Tombstones {
 
   /** Searches the newest run first, and starts again if a merge has deleted a file meanwhile. */
   private long @Nullable [] findRow(RunSearch search) throws IOException {
-    RunList searched = runs;
-    for (int index = searched.runs().size() - 1; index >= 0; index--) {
+    Runs searched = runs;
+    List<SortedRun> searchedRuns = searched.listOldestFirst();
+    for (int index = searchedRuns.size() - 1; index >= 0; index--) {
       try {
-        long[] row = search.findRow(searched.runs().get(index));
+        long[] row = search.findRow(searchedRuns.get(index));
         if (row != null) {
           return row;
         }

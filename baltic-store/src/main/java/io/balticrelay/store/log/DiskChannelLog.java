@@ -9,7 +9,6 @@ import io.balticrelay.protocol.message.Dependency;
 import io.balticrelay.protocol.message.FeedFloor;
 import io.balticrelay.protocol.message.FeedPosition;
 import io.balticrelay.protocol.message.Hash;
-import io.balticrelay.protocol.message.HeaderExtension;
 import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.protocol.message.MessageRange;
 import io.balticrelay.protocol.message.Post;
@@ -30,7 +29,6 @@ import io.balticrelay.store.index.Feed;
 import io.balticrelay.store.index.FeedMatcher;
 import io.balticrelay.store.index.HiddenBranchCopier;
 import io.balticrelay.store.index.IndexView;
-import io.balticrelay.store.index.PostCopies;
 import io.balticrelay.store.index.RecordReader;
 import io.balticrelay.store.index.Tombstones;
 import io.balticrelay.store.record.Branch;
@@ -53,7 +51,6 @@ import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,9 +63,6 @@ public final class DiskChannelLog implements ChannelLog, Syncable, Closeable {
   private static final int GROWTH_STEP_COUNT = 512;
 
   private final ChannelId channel;
-
-  /** Bounds the size of a header. */
-  private static final int MAX_KNOWN_BRANCH_COUNT = 16;
 
   private final StoreContext context;
   private final long initialOffset;
@@ -386,17 +380,7 @@ public final class DiskChannelLog implements ChannelLog, Syncable, Closeable {
         readFeed(
             self,
             (feed, records) ->
-                HeaderExtension.encodeRepeatMarks(
-                    feed.getBranches().stream().anyMatch(Branch::isDetached)
-                        || (feed.getBranches().stream().anyMatch(Branch::isPruned)
-                            && log.getTombstones()
-                                .mayLackOwnPost(records.getView().getFloor().lastOffset())),
-                    PostCopies.hasTombstone(log.getTombstones(), self, post),
-                    head == null
-                        ? List.of()
-                        : feed.listSideBranchEnds(head).stream()
-                            .limit(MAX_KNOWN_BRANCH_COUNT)
-                            .collect(Collectors.toList()))));
+                new FeedMatcher(feed, records).findRepeatMarks(post, head, log.getTombstones())));
   }
 
   @Override
@@ -614,6 +598,11 @@ public final class DiskChannelLog implements ChannelLog, Syncable, Closeable {
 
   @Override
   public void pruneBefore(long position) {
+    log.getEvictedMessages().setMaxBytes(0);
+    startPruning(position);
+  }
+
+  private void startPruning(long position) {
     context.listener().onPruning();
     try {
       log.pruneBefore(Math.min(position, findUnsavedPosition()));
@@ -628,7 +617,8 @@ public final class DiskChannelLog implements ChannelLog, Syncable, Closeable {
     log.setMaxBytes(maxBytes);
     long position = isPruning() ? 0 : budget.findEvictionPosition(log, maxBytes);
     if (position > 0) {
-      pruneBefore(position);
+      log.getEvictedMessages().setMaxBytes(maxBytes / 16);
+      startPruning(position);
     }
   }
 

@@ -33,15 +33,24 @@ public final class HistoryReader {
   private final RecordReader records;
   private final IndexView view;
   private final long endPosition;
+  private final EvictedMessages evictedMessages;
 
   public HistoryReader(OpenLog log, RecordReader records) {
     this.index = log.getIndex();
     this.records = records;
     this.view = records.getView();
     this.endPosition = log.getDurableEnd().position();
+    this.evictedMessages = log.getEvictedMessages();
   }
 
   public HistoryPage readPage(
+      @Nullable ConversationPosition before, int maxCount, int maxPayloadBytes) throws IOException {
+    HistoryPage held = readHeldPage(before, maxCount, maxPayloadBytes);
+    return evictedMessages.mergeCopies(
+        held, view.getFloor().lastOffset(), before, maxCount, maxPayloadBytes);
+  }
+
+  private HistoryPage readHeldPage(
       @Nullable ConversationPosition before, int maxCount, int maxPayloadBytes) throws IOException {
     List<StoredMessage> messages = new ArrayList<>();
     boolean hasDamage = false;

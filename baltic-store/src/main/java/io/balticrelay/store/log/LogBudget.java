@@ -21,14 +21,18 @@ final class LogBudget {
     this.context = context;
   }
 
-  /** Lists the directory at most once a second, and only if the log has changed. */
+  /**
+   * Returns the bytes that a limit covers. Lists the directory at most once a second, and only if
+   * the log has changed.
+   */
   long getStoredBytes(OpenLog log) {
     long endPosition = log.getDurableEnd().position();
     long floorPosition = log.getIndex().getView().getFloor().position();
     if (measuredTickCount != context.clock().getTickCount()
         && (endPosition != measuredEndPosition || floorPosition != measuredFloorPosition)) {
       File[] files = log.getDirectory().getPath().toFile().listFiles();
-      storedBytes = files == null ? 0 : Arrays.stream(files).mapToLong(File::length).sum();
+      long fileBytes = files == null ? 0 : Arrays.stream(files).mapToLong(File::length).sum();
+      storedBytes = Math.max(0, fileBytes - log.getTombstones().countExemptBytes());
       measuredTickCount = context.clock().getTickCount();
       // A pruning deletes its files after it has raised the floor.
       measuredEndPosition = log.isPruning() ? -1 : endPosition;

@@ -68,6 +68,7 @@ public final class OpenLog implements Closeable {
   private final CheckpointWriter checkpoints;
   private final ChannelIndex index;
   private final Tombstones tombstones;
+  private final EvictedMessages evictedMessages;
   private final LogWriter writer;
   private final SegmentArchiver archiver;
   private final CheckSchedule checkSchedule;
@@ -135,6 +136,7 @@ public final class OpenLog implements Closeable {
     checkpoints = new CheckpointWriter(context, directory, floors);
     archiver = new SegmentArchiver(context, directory);
     tombstones = new Tombstones(context, directory.getPath());
+    evictedMessages = new EvictedMessages(context, directory.getPath());
     index = new ChannelIndex(context, directory, checkpoint, this::reportDamage);
     floorFeeds.forEach(index::addFloorFeed);
     // Until the constructor ends, reported damage only collects in suspectSegments.
@@ -269,6 +271,10 @@ public final class OpenLog implements Closeable {
 
   public ReadPositions getReadPositions() {
     return readPositions;
+  }
+
+  EvictedMessages getEvictedMessages() {
+    return evictedMessages;
   }
 
   public Tombstones getTombstones() {
@@ -581,6 +587,7 @@ public final class OpenLog implements Closeable {
                       "prune messages",
                       records -> {
                         addTombstones(records, target);
+                        evictedMessages.copyMessages(records, target);
                         return Pruning.planPruning(records, target, end);
                       });
               return () -> {
@@ -603,8 +610,9 @@ public final class OpenLog implements Closeable {
   }
 
   private void addTombstones(RecordReader records, long position) throws IOException {
+    long ownPrunedLength = index.copyFeed(context.self()).getPrunedLength();
     try {
-      tombstones.addMessages(records, position);
+      tombstones.addMessages(records, position, ownPrunedLength);
     } catch (IOException e) {
       if (isClosed
           || e instanceof IndexDamagedException
@@ -615,7 +623,7 @@ public final class OpenLog implements Closeable {
       // These copies are redundant, and larger than the tombstones, which a full disk then takes.
       directory.deleteIndexFilesBefore(position, context.files());
       context.reserve().releaseAfter(e);
-      tombstones.addMessages(records, position);
+      tombstones.addMessages(records, position, ownPrunedLength);
     }
   }
 
@@ -641,6 +649,7 @@ public final class OpenLog implements Closeable {
     archiver.cancelWrites();
     checkpoints.cancelWrites();
     tombstones.cancelWrites();
+    evictedMessages.cancelWrites();
   }
 
   /** A recovery writes files, so in a read-only store the failed reads keep failing. */

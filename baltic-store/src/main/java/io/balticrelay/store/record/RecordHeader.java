@@ -308,8 +308,16 @@ public record RecordHeader(
 
   /** Cursors hold sums of these values, so the function is part of the store's format. */
   int hashMessage(int index) {
-    return (int)
-        mixBits(mixBits(mixBits(author.value()) + postIds[index]) + payloadChecksums[index]);
+    return hashMessage(author, postIds[index], payloadChecksums[index]);
+  }
+
+  /** Returns the term that {@code post} adds to a prefix hash. */
+  public static int hashMessage(MemberId author, Post post) {
+    return hashMessage(author, post.id(), Crc32c.computeChecksum(post.payload().duplicate()));
+  }
+
+  private static int hashMessage(MemberId author, long postId, int payloadChecksum) {
+    return (int) mixBits(mixBits(mixBits(author.value()) + postId) + payloadChecksum);
   }
 
   private static long mixBits(long value) {

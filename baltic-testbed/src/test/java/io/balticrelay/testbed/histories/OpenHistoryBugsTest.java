@@ -14,7 +14,7 @@ class OpenHistoryBugsTest {
   private static final Duration SEED_TIMEOUT = Duration.ofMinutes(2);
 
   @ParameterizedTest(name = "seed {0}: {1}")
-  @CsvSource({"3000043001314, duplicate", "3000043000792, unsaved"})
+  @CsvSource("3000043000792, unsaved")
   @ExpectedFailure("a random history breaks a promise")
   void historyKeepsThePromises(long seed, String knownViolation) {
     assertNoViolation(seed, knownViolation);
