@@ -748,7 +748,9 @@ public final class FeedBounds {
     // The log stores the pruned prefix of a fork without delivering it.
     return (isForkSearch && floor.isPruned())
         || range.posts().get(0).header() == null
-        || channel.getFeedLength(range.author()) <= floor.sequence()
+        // A cache's gap stands for all that its floor has skipped.
+        || (channel.getFeedLength(range.author()) <= floor.sequence()
+            && !(channel.isCache() && floor.isPruned()))
         || isNewerThanFloor(range);
   }
 

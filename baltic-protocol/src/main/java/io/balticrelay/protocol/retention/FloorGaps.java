@@ -13,15 +13,13 @@ import java.util.function.BiConsumer;
 /**
  * Decides which pruned floors readers are told of. A pruned message is at least a day old, so a
  * recent gap covers further feeds too, and so does a recent first opening of a channel of which no
- * reader can have a cursor.
+ * reader can have a cursor. A cache skips messages of any age, so each of its polls that adds
+ * floors adds a gap.
  */
 final class FloorGaps {
   private static final String OPENED_KEY = "opened";
 
   private static final long COVER_MILLIS = RetentionPolicy.DAY_MILLIS / 2;
-
-  /** A cache may skip another backlog at its next return. */
-  private static final long CACHE_COVER_MILLIS = 60_000;
 
   private final Channel channel;
   private final NodeContext context;
@@ -34,11 +32,8 @@ final class FloorGaps {
   /** The wall time of the last gap or of the first opening, or -1. */
   private long lastGapMillis = -1;
 
-  /**
-   * The offset of that gap, or -1 once its poll has ended. A cache skips messages of any age, so
-   * its gap covers no later offset and no later poll.
-   */
-  private long lastGapOffset;
+  /** The offset of that gap, or -1 once its poll has ended. */
+  private long lastGapOffset = -1;
 
   /** The log's end, if only floors follow the last gap within a known feed, or else -1. */
   private long innerGapPosition = -1;
@@ -66,23 +61,24 @@ final class FloorGaps {
   /** Forgets the last gap, which the log may have lost. */
   void reset() {
     lastGapMillis = -1;
+    lastGapOffset = -1;
   }
 
   /** Readers may now pass the last gap, before the next skipped message is even posted. */
   void onPollEnded() {
-    lastGapOffset = lastGapOffset > 0 ? -1 : lastGapOffset;
+    lastGapOffset = -1;
   }
 
   /** Returns whether peers may have pruned messages that the log lacks, and no gap covers them. */
   boolean mayNeedGap() {
     MessageHeader newest = log.getNewestHeader();
-    return !isRecent(lastGapMillis) && (newest == null || !isRecent(newest.clock()));
+    return (channel.isCache() || !isRecent(lastGapMillis))
+        && (newest == null || !isRecent(newest.clock()));
   }
 
   private boolean isRecent(long wallTimeMillis) {
     return wallTimeMillis >= 0
-        && Math.abs(context.getWallTimeMillis() - wallTimeMillis)
-            < (channel.isCache() ? CACHE_COVER_MILLIS : COVER_MILLIS);
+        && Math.abs(context.getWallTimeMillis() - wallTimeMillis) < COVER_MILLIS;
   }
 
   /**
@@ -99,7 +95,7 @@ final class FloorGaps {
     boolean isWithinFeed = followsMessage || floor.sequence() <= channel.getFeedEnd(author);
     boolean isInner = isWithinFeed && !isFeedEnd;
     boolean isRecent =
-        isRecent(lastGapMillis) && (!channel.isCache() || log.getLastOffset() == lastGapOffset);
+        channel.isCache() ? log.getLastOffset() == lastGapOffset : isRecent(lastGapMillis);
     boolean followsInnerGap = isRecent && innerGapPosition == log.getAppendPosition();
     boolean isUnread =
         floor.isPruned() && isUnread(floor) && (isKnownFeed || !precedesUpgradedLog(floor));

@@ -122,6 +122,7 @@ final class RandomHistory {
       }
     }
     world.runFor(world.drawLogUniform(10_000));
+    EarlyReaderSteps.drawEarlyReader(world);
   }
 
   private void createPrivateChannel() {

@@ -22,6 +22,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A node's open subscriptions. Thread-safe. */
@@ -66,13 +68,18 @@ public final class Subscriptions {
 
   public DefaultSubscription subscribeAll(Cursor cursor) {
     checkOffset(cursor.offset());
-    StreamStart start =
-        new StreamStart(
-            () ->
-                followedChannels.getNames().keySet().stream()
-                    .anyMatch(incompleteChannels::isCaughtUp),
-            wallClock);
-    return openSubscription(null, deviceStream.createSource(start), cursor);
+    StreamStart start = createStreamStart(() -> followedChannels.getNames().keySet());
+    return openSubscription(null, deviceStream.createSource(start), start, cursor);
+  }
+
+  private StreamStart createStreamStart(Supplier<Set<ChannelId>> channels) {
+    return new StreamStart(
+        () ->
+            channels.get().stream()
+                .filter(incompleteChannels::isCaughtUp)
+                .collect(Collectors.toSet()),
+        store::isCache,
+        wallClock);
   }
 
   /** Opens a subscription for a reader that was served {@code afterId} at {@code afterOffset}. */
@@ -118,6 +125,7 @@ public final class Subscriptions {
                 "the stream up to offset " + afterOffset + " is not the one that was read");
           }
         };
+    StreamStart streamStart = createStreamStart(() -> Set.of(channel));
     return openSubscription(
         channel,
         new ChannelSource(
@@ -127,8 +135,9 @@ public final class Subscriptions {
             messageFactory,
             servedOffsets,
             startCheck,
-            new StreamStart(() -> incompleteChannels.isCaughtUp(channel), wallClock),
+            streamStart,
             unreadableMessages),
+        streamStart,
         start);
   }
 
@@ -149,7 +158,8 @@ public final class Subscriptions {
           }
           return new MessageSource.Batch(List.of(), cursor, MessageSource.Remainder.NONE);
         };
-    DefaultSubscription subscription = openSubscription(channel, counter, Cursor.START);
+    DefaultSubscription subscription =
+        openSubscription(channel, counter, createStreamStart(Set::of), Cursor.START);
     CompletableFuture<Void> result =
         subscription.readNext(Cursor.START).runAfterEither(reached, () -> {});
     // The caller's timeout or cancellation closes the subscription too.
@@ -165,7 +175,7 @@ public final class Subscriptions {
 
   /** {@code channel} is null for the device stream. */
   private DefaultSubscription openSubscription(
-      @Nullable ChannelId channel, MessageSource source, Cursor start) {
+      @Nullable ChannelId channel, MessageSource source, StreamStart streamStart, Cursor start) {
     Set<DefaultSubscription> subscriptions =
         channel == null
             ? deviceSubscriptions
@@ -176,8 +186,11 @@ public final class Subscriptions {
               @Override
               public Batch readBatch(
                   Cursor cursor, int maxCount, int maxPayloadBytes, boolean includesBackfill) {
-                return Subscriptions.this.readBatch(
-                    channel, source, cursor, maxCount, maxPayloadBytes, includesBackfill);
+                Batch batch =
+                    Subscriptions.this.readBatch(
+                        channel, source, cursor, maxCount, maxPayloadBytes, includesBackfill);
+                streamStart.endRead(batch);
+                return batch;
               }
 
               @Override
