@@ -4,5 +4,5 @@
 - **Cause.** The temporary file was named after the process id, which is 1 in every container, and was opened without `CREATE_NEW`.
 - **Fix.** A random name and `CREATE_NEW`.
 - **Elsewhere.** The rename replaced a file that had appeared during the download, so the command checks again just before it. The command also had its own
-  read timeout, which ignored the node's progress; it now leaves the timeout to the node. That change has no test of its own.
+  read timeout, which ignored the node's progress; it now leaves the timeout to the node. That [caused a hang](frozen-node-hangs-attachment-get.md).
 - **Test.** `AttachmentGetCommandTest`.

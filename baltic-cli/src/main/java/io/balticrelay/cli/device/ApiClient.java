@@ -14,7 +14,11 @@ import java.net.URI;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +29,8 @@ final class ApiClient {
 
   /** How long a node may stay silent. It sends a keep-alive on streams every 5 s. */
   static final int RESPONSE_TIMEOUT_MILLIS = 30_000;
+
+  private static final int LIVENESS_INTERVAL_SECONDS = 2;
 
   private static final int CHUNK_BYTES = 64 * 1024;
 
@@ -181,6 +187,29 @@ final class ApiClient {
 
   interface BodyWriter {
     void writeBody(OutputStream output) throws IOException;
+  }
+
+  /**
+   * Runs {@code call}, whose requests have no read timeout, and fails if the node stops answering
+   * status requests meanwhile.
+   */
+  <T> T callWhileResponsive(Callable<T> call) throws IOException, InterruptedException {
+    FutureTask<T> task = new FutureTask<>(call);
+    Thread thread = new Thread(task, "baltic-transfer");
+    thread.setDaemon(true);
+    thread.start();
+    while (true) {
+      try {
+        return task.get(LIVENESS_INTERVAL_SECONDS, TimeUnit.SECONDS);
+      } catch (TimeoutException e) {
+        getStatus();
+      } catch (ExecutionException e) {
+        if (e.getCause() instanceof RuntimeException cause) {
+          throw cause;
+        }
+        throw e.getCause() instanceof IOException cause ? cause : new IOException(e.getCause());
+      }
+    }
   }
 
   /** Returns a response without a read timeout: only the node knows whether it makes progress. */

@@ -114,7 +114,7 @@ public final class AttachmentCommand {
     public Integer call() throws IOException, InterruptedException {
       checkTimeout(timeoutMillis);
       ApiClient client = ApiClient.forDataDirectory(data.directory);
-      ObjectNode result = (ObjectNode) storeContent(client);
+      ObjectNode result = (ObjectNode) client.callWhileResponsive(() -> storeContent(client));
       String reference = result.path("reference").asText();
       // The reference has the only copy of the key, so an interrupted command prints it too.
       String storedLine = json.isEnabled ? result.toString() : reference;
@@ -217,7 +217,7 @@ public final class AttachmentCommand {
     int timeoutMillis = 30_000;
 
     @Override
-    public Integer call() throws IOException {
+    public Integer call() throws IOException, InterruptedException {
       checkTimeout(timeoutMillis);
       ApiClient client = ApiClient.forDataDirectory(data.directory);
       if (file.toString().equals(STANDARD_STREAM)) {
@@ -236,7 +236,7 @@ public final class AttachmentCommand {
       return ExitCodes.SUCCESS;
     }
 
-    long writeFile(ApiClient client) throws IOException {
+    long writeFile(ApiClient client) throws IOException, InterruptedException {
       checkFileAbsent();
       Path temporaryFile = file.resolveSibling(".baltic-" + UUID.randomUUID() + ".tmp");
       long size;
@@ -258,7 +258,12 @@ public final class AttachmentCommand {
       }
     }
 
-    private long fetchContent(ApiClient client, OutputStream output) throws IOException {
+    private long fetchContent(ApiClient client, OutputStream output)
+        throws IOException, InterruptedException {
+      return client.callWhileResponsive(() -> readContent(client, output));
+    }
+
+    private long readContent(ApiClient client, OutputStream output) throws IOException {
       String path = getAttachmentPath(reference);
       long size = client.sendRequest("GET", path + "/status").path("size").asLong();
       try (InputStream input = client.openContent(path + "?timeout_ms=" + timeoutMillis)) {

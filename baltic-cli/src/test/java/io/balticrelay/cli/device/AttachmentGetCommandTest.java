@@ -14,12 +14,15 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** {@code attachment get} against a mock API, at which the content of a reference is itself. */
@@ -36,6 +39,7 @@ class AttachmentGetCommandTest {
     this.directory = directory;
     server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.createContext("/v1/attachments/", this::serveRequest);
+    server.createContext("/v1/status", exchange -> sendText(exchange, "{}"));
     server.setExecutor(serverThreads);
     server.start();
   }
@@ -54,6 +58,10 @@ class AttachmentGetCommandTest {
     } else {
       concurrentTask.run();
     }
+    sendText(exchange, body);
+  }
+
+  private static void sendText(HttpExchange exchange, String body) throws IOException {
     exchange.sendResponseHeaders(200, body.length());
     exchange.getResponseBody().write(body.getBytes(UTF_8));
     exchange.close();
@@ -76,6 +84,20 @@ class AttachmentGetCommandTest {
     assertThat(concurrentTask.get()).isEqualTo(6L);
     assertThat(directory.resolve("first")).hasContent("first");
     assertThat(directory.resolve("second")).hasContent("second");
+  }
+
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void failsIfTheNodeStopsAnsweringDuringTheDownload() {
+    CountDownLatch endLatch = new CountDownLatch(1);
+    concurrentTask = new FutureTask<>(() -> endLatch.await(90, TimeUnit.SECONDS));
+    server.removeContext("/v1/status");
+    server.createContext("/v1/status", HttpExchange::close);
+
+    assertThatThrownBy(createGet("photo")::call).isInstanceOf(IOException.class);
+
+    endLatch.countDown();
+    assertThat(directory.resolve("photo")).doesNotExist();
   }
 
   @Test
