@@ -4,6 +4,7 @@ import io.balticrelay.protocol.port.StoreException;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 
@@ -19,6 +20,21 @@ public final class DurableFiles {
   /** Atomically and durably renames a file, or a directory that has only files. */
   public static void renameFile(Path source, Path target) throws IOException {
     new Disk().renameFile(source, target.toAbsolutePath());
+  }
+
+  /**
+   * Creates {@code directory} unless it exists, and makes its entry in its parent durable.
+   *
+   * @throws StoreException if the creation or the sync fails
+   */
+  public static void createDirectory(Path directory) {
+    Path path = directory.toAbsolutePath();
+    try {
+      Files.createDirectories(path);
+      new Disk().syncDirectory(Disk.getParent(path));
+    } catch (IOException e) {
+      throw Disk.createFailure("create " + path.getFileName(), Disk.getParent(path), e);
+    }
   }
 
   /**

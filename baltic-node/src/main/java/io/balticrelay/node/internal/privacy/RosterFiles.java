@@ -23,7 +23,6 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -49,13 +48,18 @@ final class RosterFiles implements AutoCloseable {
 
   private final Map<ChannelId, Contents> unwrittenContents = new ConcurrentHashMap<>();
 
-  /** What this process has last written to each file. Guarded by this. */
-  private final Map<ChannelId, WrittenFile> writtenFiles = new HashMap<>();
+  /** What this process has last written to each file. Guarded by {@link #getLock}. */
+  private final Map<ChannelId, WrittenFile> writtenFiles = new ConcurrentHashMap<>();
+
+  /** One for each file, so that a hung sync stops no other channel. */
+  private final Map<ChannelId, Object> locks = new ConcurrentHashMap<>();
 
   private record WrittenFile(Contents contents, long byteCount, int removedCount) {}
 
-  /** Guarded by this. */
-  private boolean isClosed;
+  private volatile boolean isClosed;
+
+  /** Whether this process has synced the directory's own entry. */
+  private volatile boolean isDirectoryDurable;
 
   /**
    * What must survive the loss of the store.
@@ -183,15 +187,17 @@ final class RosterFiles implements AutoCloseable {
   }
 
   /** Renames an unreadable file, so that a new one can be written without destroying it. */
-  synchronized void renameUnreadableFile(ChannelId id, long wallTimeMillis) {
+  void renameUnreadableFile(ChannelId id, long wallTimeMillis) {
     Path target = directory.resolve(id + ".unreadable-" + wallTimeMillis);
-    try {
-      DurableFiles.renameFile(getFile(id), target);
-    } catch (IOException e) {
-      throw new StoreException("cannot rename " + getFile(id) + ": " + e, false, e);
+    synchronized (getLock(id)) {
+      try {
+        DurableFiles.renameFile(getFile(id), target);
+      } catch (IOException e) {
+        throw new StoreException("cannot rename " + getFile(id) + ": " + e, false, e);
+      }
+      storedNames.remove(id.toString());
+      writtenFiles.remove(id);
     }
-    storedNames.remove(id.toString());
-    writtenFiles.remove(id);
     LoggerFactory.getLogger(BalticNode.class)
         .warn("{} stays unreadable, and is replaced from the store; see {}", getFile(id), target);
   }
@@ -206,10 +212,21 @@ final class RosterFiles implements AutoCloseable {
   }
 
   /** Blocks until the name and the latest contents are durable. */
-  synchronized void writeFile(ChannelId id) {
-    if (isClosed) {
-      throw ProtocolCalls.createClosedException();
-    } else if (!unwrittenContents.containsKey(id)
+  void writeFile(ChannelId id) {
+    synchronized (getLock(id)) {
+      if (isClosed) {
+        throw ProtocolCalls.createClosedException();
+      }
+      writeLockedFile(id);
+    }
+  }
+
+  private Object getLock(ChannelId id) {
+    return locks.computeIfAbsent(id, unused -> new Object());
+  }
+
+  private void writeLockedFile(ChannelId id) {
+    if (!unwrittenContents.containsKey(id)
         && names.getOrDefault(id, "").equals(storedNames.get(id.toString()))) {
       return;
     }
@@ -270,10 +287,9 @@ final class RosterFiles implements AutoCloseable {
   }
 
   private void replaceFile(ChannelId id, String name, Contents contents) {
-    try {
-      Files.createDirectories(directory);
-    } catch (IOException e) {
-      throw new StoreException("cannot create " + directory + ": " + e, false, e);
+    if (!isDirectoryDurable) {
+      DurableFiles.createDirectory(directory);
+      isDirectoryDurable = true;
     }
     byte[] bytes =
         WireWriter.encodeValue(
@@ -293,24 +309,28 @@ final class RosterFiles implements AutoCloseable {
   /** Writes what is outstanding, so that no write follows the release of the data directory. */
   @Override
   public synchronized void close() {
-    try {
-      StoreException failure = null;
-      for (ChannelId id : unwrittenContents.keySet()) {
+    Set<ChannelId> ids = new HashSet<>(isClosed ? Set.of() : unwrittenContents.keySet());
+    isClosed = true;
+    ids.addAll(locks.keySet());
+    StoreException failure = null;
+    for (ChannelId id : ids) {
+      synchronized (getLock(id)) {
         try {
-          writeFile(id);
+          if (unwrittenContents.containsKey(id)) {
+            writeLockedFile(id);
+          }
         } catch (StoreException e) {
           failure = e; // The other channels' removals must still reach the reserve.
         }
       }
-      if (failure != null) {
-        throw failure;
-      }
-    } finally {
-      isClosed = true;
+    }
+    locks.clear();
+    if (failure != null) {
+      throw failure;
     }
   }
 
-  private Path getFile(ChannelId id) {
+  Path getFile(ChannelId id) {
     return directory.resolve(id.toString());
   }
 }

@@ -10,6 +10,8 @@ import io.balticrelay.protocol.channel.StatementSet;
 import io.balticrelay.protocol.context.Timer;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.port.StoreException;
+import io.balticrelay.protocol.replication.ReplicateRequest;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -30,7 +32,11 @@ final class StatementCopy {
   /** How long reads of the file may fail before the store and the peers replace it. */
   private static final int READ_TIMEOUT_MILLIS = 10_000;
 
+  /** The interval at which a write that has not ended is reported. */
+  private static final int HUNG_WRITE_MILLIS = 5_000;
+
   private final NodeServices services;
+  private final Timer hungWriteTimer;
   private final ChannelId id;
   private final StatementSet statements;
   private final RosterFiles files;
@@ -51,6 +57,7 @@ final class StatementCopy {
     this.id = id;
     this.statements = statements;
     this.files = files;
+    hungWriteTimer = new Timer(services.scheduler(), this::reportHungWrite);
     Timer updateTimer = new Timer(services.scheduler(), this::updateExistingFile);
     statements.addListener(
         statement -> {
@@ -152,7 +159,8 @@ final class StatementCopy {
    * @throws StoreException if the file cannot be read
    */
   boolean checkStatements(List<Long> fingerprints, Runnable onWritten) {
-    if (durableFingerprints.containsAll(fingerprints)) {
+    boolean mayBeTruncated = fingerprints.size() >= ReplicateRequest.MAX_STATEMENT_COUNT;
+    if (!mayBeTruncated && durableFingerprints.containsAll(fingerprints)) {
       return true;
     } else if (hasNewStatements) {
       updateStatements();
@@ -164,8 +172,21 @@ final class StatementCopy {
   private void startWrite(Contents contents) {
     if (!isWriting) {
       isWriting = true;
+      hungWriteTimer.cancel();
+      hungWriteTimer.scheduleWithin(HUNG_WRITE_MILLIS);
       services.diskExecutor().execute(() -> writeFile(contents));
     }
+  }
+
+  /** A failed write is retried, which restarts the timer, before this runs. */
+  private void reportHungWrite() {
+    hungWriteTimer.scheduleWithin(HUNG_WRITE_MILLIS);
+    String cause = "a sync has not ended within " + HUNG_WRITE_MILLIS / 1_000 + " s";
+    services
+        .storeMonitor()
+        .recordFailure(
+            new StoreException(
+                "cannot sync " + files.getFile(id) + ": " + cause, false, new IOException(cause)));
   }
 
   /** Runs on a disk thread. */
@@ -198,6 +219,7 @@ final class StatementCopy {
 
   private void finishWrite(Contents contents, Set<Long> fingerprints) {
     isWriting = false;
+    hungWriteTimer.cancel();
     durableFingerprints = fingerprints;
     if (!contents.equals(latestContents)) {
       startWrite(restoreStatements());
