@@ -11,7 +11,6 @@ copy of the post, although the log's copy was the one that got saved.
 **Fix.** Accepting a post creates its epoch, so a backup with the draft has it. The required statements come from the logged copy, and
 nothing is saved while its epoch is unknown.
 
-**Still open.** If the roster also changes during the copy, and every peer that got the new epoch is lost, the post stays `stored` and
-holds back the channel's later own posts and streams. Posting it again under another key does not help: readers wait at the first copy.
+**Later.** A roster change during the copy is [a bug of its own](lost-epoch-blocks-channel.md).
 
-**Test.** `PrivateKeyDurabilityTest#backupWhoseSegmentsAreNewerHasTheKeyOfItsDraft`, `#loggedPostWhoseEpochIsLostIsNotReportedAsSaved`.
+**Test.** `PrivateKeyDurabilityTest#backupWhoseSegmentsAreNewerHasTheKeyOfItsDraft`, `#loggedPostWhoseEpochIsLostIsSavedWithAReadableReplacement`.

@@ -12,4 +12,4 @@
 - **Cost:** a faulty non-member's message stops a member's streams for 60 s or more instead of 30 s, and until the administrator is online.
   A restored or newly appointed administrator that lacks both the addition and the key can still skip wrongly.
 - **Tests:** `PrivateKeyDurabilityTest#streamWaitsForAnAdditionThatAnInterruptedComparisonHasOmitted`,
-  `#restoredAdministratorSkipsNoAuthorThatHasTheKey` and `#outsidersPostIsSkippedAfterAConfirmationOrARelease`.
+  `#restoredAdministratorSkipsNoAuthorThatHasTheKey` and `#outsidersPostIsReportedAfterAConfirmationOrSkippedByARelease`.

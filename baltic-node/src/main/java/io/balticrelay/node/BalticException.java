@@ -60,7 +60,8 @@ public final class BalticException extends RuntimeException {
      */
     PRUNED,
     /**
-     * Posts from after this device's removal precede readable ones. See {@link #getResumeCursor}.
+     * Private posts that this device cannot decrypt precede readable ones. See {@link
+     * #getResumeCursor}.
      */
     UNREADABLE,
     /** The content exceeds the limit on the size of an attachment. */

@@ -160,15 +160,12 @@ public abstract class BalticNode implements AutoCloseable {
 
   /**
    * Delivers the messages that the device stream now holds back, without waiting for their authors'
-   * missing messages. If those arrive later, they follow.
+   * missing messages. If those arrive later, they follow. In the private channels of which this
+   * device is a member, streams skip the present messages whose keys are missing.
    */
   public abstract CompletableFuture<Void> releaseHeldMessages();
 
-  /**
-   * Like {@link #releaseHeldMessages()}, for the messages of {@code author}. Where it is a former
-   * member of a private channel, streams also skip those of its present messages whose keys are
-   * missing.
-   */
+  /** Like {@link #releaseHeldMessages()}, for the messages of {@code author}. */
   public abstract CompletableFuture<Void> releaseHeldMessages(MemberId author);
 
   /** Reads a page of a followed channel in conversation order, which all devices share. */

@@ -177,7 +177,7 @@ public final class ControlCommands {
   @Command(
       name = "release",
       description =
-          "Deliver the messages that the device stream holds back for missing earlier ones.",
+          "Deliver the messages that streams hold back for missing earlier ones, and skip the private posts whose keys are missing.",
       footer = {"", "Example:", "  baltic release --data phone1"})
   public static final class Release extends ControlCommand {
     @Option(names = "--author", paramLabel = "MEMBER_ID", description = "Default: all authors.")

@@ -16,7 +16,7 @@ import org.conscrypt.OpenSslEdDsaPublicKey;
 final class ConscryptProvider implements CryptoProvider {
   private static final String ALGORITHM = "Ed25519";
 
-  final Provider provider = Conscrypt.newProvider();
+  private final Provider provider = Conscrypt.newProvider();
   private final ThreadLocal<Signature> signatures = ThreadLocal.withInitial(this::createSignature);
 
   /** Loads the native library, and returns whether this platform has one. */

@@ -2,9 +2,7 @@ package io.balticrelay.node.identity;
 
 import io.balticrelay.protocol.identity.Credential;
 import java.io.IOException;
-import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
-import javax.crypto.Cipher;
 
 /** The process's cryptography provider, which is loaded at its first use. */
 public final class Crypto {
@@ -30,13 +28,6 @@ public final class Crypto {
               + " for "
               + System.getProperty("os.arch"));
     }
-  }
-
-  /**
-   * Returns Conscrypt's cipher. The platform's is slower on a JVM, and may be refused on Android.
-   */
-  public static Cipher createAesGcmCipher() throws GeneralSecurityException {
-    return Cipher.getInstance("AES/GCM/NoPadding", ((ConscryptProvider) getProvider()).provider);
   }
 
   public static MessageDigest createSha256() {

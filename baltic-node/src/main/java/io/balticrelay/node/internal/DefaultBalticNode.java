@@ -20,6 +20,7 @@ import io.balticrelay.node.StoredPostPage;
 import io.balticrelay.node.Subscription;
 import io.balticrelay.node.attachment.Attachments;
 import io.balticrelay.node.internal.attachment.DefaultAttachments;
+import io.balticrelay.node.internal.codec.AppointmentText;
 import io.balticrelay.node.internal.codec.StatementText;
 import io.balticrelay.node.internal.execution.ApplicationFutures;
 import io.balticrelay.node.internal.execution.ProtocolCalls;
@@ -186,12 +187,15 @@ public final class DefaultBalticNode extends BalticNode {
 
   @Override
   public CompletableFuture<Void> releaseHeldMessages() {
-    return futures.publishResult(engine.subscriptions.releaseHeldMessages(null));
+    return releaseMessages(null);
   }
 
   @Override
   public CompletableFuture<Void> releaseHeldMessages(MemberId author) {
-    Objects.requireNonNull(author, "author");
+    return releaseMessages(Objects.requireNonNull(author, "author"));
+  }
+
+  private CompletableFuture<Void> releaseMessages(@Nullable MemberId author) {
     return futures.publishResult(
         syncAfter(
                 engine.store::syncWrites,
@@ -590,14 +594,23 @@ public final class DefaultBalticNode extends BalticNode {
 
   @Override
   public CompletableFuture<Void> applyAppointment(String channel, String appointment) {
-    Statement statement = StatementText.parseStatement("appointment", appointment);
+    AppointmentText parsed = AppointmentText.parseText(appointment);
     return futures.publishResult(
-        changeRoster(
-            channel,
-            target -> {
-              target.applyAppointment(statement);
-              messaging.saveAppliedStatement(resolveId(channel));
-            }));
+        engine
+            .services
+            .pendingWrites()
+            .trackWrite(
+                engine
+                    .privateChannels
+                    .findAppointeeCredential(resolveName(channel), parsed)
+                    .thenCompose(
+                        credential ->
+                            changeRoster(
+                                channel,
+                                target -> {
+                                  target.applyAppointment(parsed, credential);
+                                  messaging.saveAppliedStatement(resolveId(channel));
+                                }))));
   }
 
   private CompletableFuture<Void> changeRoster(String channel, Consumer<PrivateChannel> change) {

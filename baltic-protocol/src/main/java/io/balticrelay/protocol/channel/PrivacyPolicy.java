@@ -81,7 +81,7 @@ public interface PrivacyPolicy {
   /**
    * Returns the fingerprints of the statements without which members could not read the unsaved
    * posts, or null until these are signed and durable. A holder must have them before it
-   * acknowledges.
+   * acknowledges. The list may exceed the limit of a request.
    */
   default @Nullable List<Long> findRequiredStatements(ChannelId channel, StatementSet statements) {
     return List.of();

@@ -204,7 +204,7 @@ class PrivatePostTest {
   }
 
   /** Lets a comparison finish without the delivery of a statement. */
-  private static Frame removeStatements(Frame frame) {
+  static Frame removeStatements(Frame frame) {
     if (!(frame instanceof SetStepFrame.Statements statements)) {
       return frame;
     }

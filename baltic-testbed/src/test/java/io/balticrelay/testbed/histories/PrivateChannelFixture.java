@@ -74,7 +74,12 @@ abstract class PrivateChannelFixture {
   }
 
   void appointAdministrator(Device device) {
-    BalticNode node = device.getNode();
+    appointAdministrator(device, device);
+  }
+
+  /** Appoints {@code device} through the node of {@code applier}. */
+  void appointAdministrator(Device applier, Device device) {
+    BalticNode node = applier.getNode();
     String appointment =
         Appointments.signAppointment(
             world.authority,

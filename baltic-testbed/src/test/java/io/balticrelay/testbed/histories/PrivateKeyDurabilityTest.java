@@ -488,7 +488,7 @@ class PrivateKeyDurabilityTest extends PrivateChannelFixture {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void outsidersPostIsSkippedAfterAConfirmationOrARelease(boolean isReleased) {
+  void outsidersPostIsReportedAfterAConfirmationOrSkippedByARelease(boolean isReleased) {
     addMember(member);
     followChannel(member);
     Post forged = new Post(1, ByteBuffer.wrap("x".repeat(100).getBytes(StandardCharsets.UTF_8)));
@@ -506,7 +506,14 @@ class PrivateKeyDurabilityTest extends PrivateChannelFixture {
     }
     world.runFor(2 * SETTLE_MILLIS);
 
-    assertThat(readTexts(member)).containsExactly("genuine");
+    Cursor cursor =
+        isReleased
+            ? Cursor.START
+            : catchThrowableOfType(BalticException.class, () -> readTexts(member))
+                .getResumeCursor();
+    try (Subscription stream = member.getNode().subscribe(channel, cursor)) {
+      assertThat(decodeTexts(world.awaitResult(stream.readAvailable()))).containsExactly("genuine");
+    }
   }
 
   /** A stream that passed over "second" while its reader was removed would lose that post. */
@@ -824,7 +831,7 @@ class PrivateKeyDurabilityTest extends PrivateChannelFixture {
   }
 
   @Test
-  void loggedPostWhoseEpochIsLostIsNotReportedAsSaved() throws IOException {
+  void loggedPostWhoseEpochIsLostIsSavedWithAReadableReplacement() throws IOException {
     Path backup = storeDraftAndCopyDirectory();
     // The draft now gets an epoch that the backup lacks.
     world.awaitResult(creator.getNode().removeChannelMember(channel, newcomer.id));
@@ -832,7 +839,9 @@ class PrivateKeyDurabilityTest extends PrivateChannelFixture {
     restoreBackupWithPresentSegments(backup);
     world.runFor(SETTLE_MILLIS);
 
-    assertThat(world.awaitResult(creator.getNode().getStoredPosts())).hasSize(1);
+    assertThat(world.awaitResult(creator.getNode().getStoredPosts())).isEmpty();
+    creator.killProcess();
+    assertThat(readTexts(member)).containsExactly("first");
   }
 
   @Test

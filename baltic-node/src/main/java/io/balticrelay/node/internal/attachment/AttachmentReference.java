@@ -1,6 +1,6 @@
 package io.balticrelay.node.internal.attachment;
 
-import io.balticrelay.node.identity.Crypto;
+import io.balticrelay.node.identity.AesGcmCipher;
 import io.balticrelay.protocol.attachment.AttachmentId;
 import io.balticrelay.protocol.wire.TokenText;
 import java.nio.ByteBuffer;
@@ -9,7 +9,6 @@ import java.util.Random;
 import javax.crypto.BadPaddingException;
 import javax.crypto.Cipher;
 import javax.crypto.spec.GCMParameterSpec;
-import javax.crypto.spec.SecretKeySpec;
 
 /**
  * An attachment's id and key. Each chunk is encrypted with AES-256-GCM, with its index as the
@@ -64,7 +63,8 @@ final class AttachmentReference {
   static ByteBuffer encryptChunk(byte[] key, int chunkIndex, byte[] plaintext, int byteCount) {
     try {
       return ByteBuffer.wrap(
-          createCipher(Cipher.ENCRYPT_MODE, key, chunkIndex).doFinal(plaintext, 0, byteCount));
+          createCipher(Cipher.ENCRYPT_MODE, key, chunkIndex)
+              .transformBytes(plaintext, 0, byteCount));
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("AES-GCM encryption has failed", e);
     }
@@ -74,7 +74,7 @@ final class AttachmentReference {
   byte[] decryptBlock(int chunkIndex, ByteBuffer block) {
     try {
       return createCipher(Cipher.DECRYPT_MODE, key, chunkIndex)
-          .doFinal(
+          .transformBytes(
               block.array(),
               block.arrayOffset() + block.position(),
               id.getCiphertextBytes(chunkIndex));
@@ -86,15 +86,14 @@ final class AttachmentReference {
     }
   }
 
-  private static Cipher createCipher(int mode, byte[] key, int chunkIndex)
+  private static AesGcmCipher createCipher(int mode, byte[] key, int chunkIndex)
       throws GeneralSecurityException {
-    Cipher cipher = Crypto.createAesGcmCipher();
-    cipher.init(
+    return new AesGcmCipher(
         mode,
-        new SecretKeySpec(key, "AES"),
+        key,
         new GCMParameterSpec(
             AttachmentId.TAG_BYTES * Byte.SIZE,
-            ByteBuffer.allocate(NONCE_BYTES).putInt(chunkIndex).array()));
-    return cipher;
+            ByteBuffer.allocate(NONCE_BYTES).putInt(chunkIndex).array()),
+        new byte[0]);
   }
 }

@@ -84,8 +84,8 @@ public final class CredentialLookups {
             (isOffline ? "this device is offline and lacks" : "no member in reach has")
                 + " the credential of "
                 + member
-                + ", so it was not added; check the id, or pass the credential that"
-                + " 'baltic device credential' prints on that device");
+                + ", so it was not added; check the id, bring that device online, or pass to"
+                + " add-member the credential that 'baltic device credential' prints on it");
     lookup.promises.forEach(promise -> promise.setFailure(refusal));
   }
 

@@ -14,6 +14,7 @@ import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.Credential;
 import io.balticrelay.protocol.identity.Identifiers;
 import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.port.Authenticator;
 import io.balticrelay.protocol.wire.WireWriter;
 import java.util.ArrayList;
@@ -74,6 +75,19 @@ final class KeyPublisher {
   /** Takes a {@code body} from {@link Removal#encodeBody}. */
   void publishRemoval(MemberId member, long version, long removalId, ByteString body) {
     addStatement(Removal.formatKind(removalId), member.value(), version, body);
+  }
+
+  /**
+   * Signs the statements of {@link PostReplacements}. They replace those of an interrupted call.
+   */
+  void publishReplacement(Post logged, Post replacement, List<Statement> previousParts) {
+    ByteString envelope = crypto.sealReplacement(logged, replacement);
+    long version = previousParts.stream().mapToLong(Statement::version).max().orElse(-1) + 1;
+    long key = PostReplacements.computeFirstKey(logged);
+    for (int start = 0; start < envelope.size(); start += Statement.MAX_BODY_BYTES) {
+      int end = Math.min(envelope.size(), start + Statement.MAX_BODY_BYTES);
+      addStatement(PostReplacements.KIND, key++, version, envelope.substring(start, end));
+    }
   }
 
   /**

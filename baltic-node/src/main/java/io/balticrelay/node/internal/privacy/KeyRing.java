@@ -1,10 +1,12 @@
 package io.balticrelay.node.internal.privacy;
 
 import com.google.protobuf.ByteString;
+import io.balticrelay.node.internal.roster.ChannelCrypto;
 import io.balticrelay.node.internal.roster.ChannelRoster;
 import io.balticrelay.node.internal.roster.KeyEpoch;
 import io.balticrelay.protocol.channel.Statement;
 import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.message.Post;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -31,6 +33,7 @@ final class KeyRing {
   private final MemberId self;
   private final ChannelRoster roster;
   private final Set<MemberId> uncheckedMembers;
+  private final PostReplacements replacements;
   private final Map<ByteString, KeyEpoch> epochs;
   private final Map<ByteString, ByteString> keys;
   private final Map<ByteString, List<ByteString>> parentIds = new HashMap<>();
@@ -66,7 +69,9 @@ final class KeyRing {
       Map<ByteString, ByteString> keys,
       Map<ByteString, List<ByteString>> linkedParentIds,
       List<Statement> grantStatements,
-      Set<ByteString> delayedIds) {
+      Set<ByteString> delayedIds,
+      PostReplacements replacements) {
+    this.replacements = replacements;
     this.self = self;
     this.roster = roster;
     this.uncheckedMembers = uncheckedMembers;
@@ -168,6 +173,19 @@ final class KeyRing {
     return roster;
   }
 
+  PostReplacements getReplacements() {
+    return replacements;
+  }
+
+  /** Returns the replacement of {@code post} if it has one and its own key is missing. */
+  Post selectCiphertext(MemberId author, Post post) {
+    Post replacement =
+        keys.containsKey(ChannelCrypto.findEpochId(post.payload()))
+            ? null
+            : replacements.findReplacement(author, post);
+    return replacement == null ? post : replacement;
+  }
+
   boolean hasAnyEpoch() {
     return !epochs.isEmpty();
   }
@@ -258,20 +276,31 @@ final class KeyRing {
     return exclusions;
   }
 
-  /** Returns the statements by which each member gets the keys of {@code epochIds}. */
+  /**
+   * Returns the statements by which each member gets the keys of {@code epochIds} and their
+   * ancestors.
+   */
   List<Statement> findKeyStatements(Collection<ByteString> epochIds) {
-    List<Statement> statements = new ArrayList<>();
+    Set<Statement> statements = new LinkedHashSet<>();
+    List<ByteString> grantedIds = new ArrayList<>();
     for (ByteString id : findReachableIds(epochIds, childIds)) {
       if (shareableIds.contains(id) || (epochIds.contains(id) && epochs.containsKey(id))) {
+        grantedIds.add(id);
         statements.add(getEpoch(id).statement());
         Map<MemberId, Statement> grantsByMember =
             new TreeMap<>(credentialGrants.getOrDefault(id, Map.of()));
         // The signers withdraw those of former members.
         grantsByMember.keySet().removeIf(member -> !roster.isMember(member));
         grantsByMember.putAll(grants.getOrDefault(id, Map.of()));
-        statements.addAll(new LinkedHashSet<>(grantsByMember.values()));
+        statements.addAll(grantsByMember.values());
       }
     }
-    return statements;
+    // A member opens no link to an epoch that it lacks, and passes on no descendant of one.
+    for (ByteString id : findReachableIds(grantedIds, parentIds)) {
+      if (epochs.containsKey(id)) {
+        statements.add(getEpoch(id).statement());
+      }
+    }
+    return new ArrayList<>(statements);
   }
 }

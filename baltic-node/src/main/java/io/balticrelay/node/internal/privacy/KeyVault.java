@@ -153,7 +153,8 @@ final class KeyVault {
         new HashMap<>(keys),
         new HashMap<>(linkedParentIds),
         grantStatements,
-        delayedIds);
+        delayedIds,
+        new PostReplacements(statements, crypto));
   }
 
   private boolean isUndecryptedCredentialGrant(Statement statement) {

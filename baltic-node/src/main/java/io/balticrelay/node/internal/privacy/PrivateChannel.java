@@ -6,6 +6,7 @@ import io.balticrelay.node.BalticNode;
 import io.balticrelay.node.ChannelAccess;
 import io.balticrelay.node.ChannelMembers;
 import io.balticrelay.node.MemberRemoval;
+import io.balticrelay.node.internal.codec.AppointmentText;
 import io.balticrelay.node.internal.roster.ChannelCrypto;
 import io.balticrelay.node.internal.roster.ChannelRoster;
 import io.balticrelay.node.internal.roster.KeyEpoch;
@@ -25,7 +26,6 @@ import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.port.ChannelLog;
 import io.balticrelay.protocol.port.StoreException;
-import io.balticrelay.protocol.replication.ReplicateRequest;
 import io.balticrelay.protocol.sync.Digest;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -38,6 +38,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -54,8 +55,12 @@ public final class PrivateChannel {
 
   private static final int RETRY_DELAY_MILLIS = 5_000;
 
+  /** A lookup that finds nothing queries every device in reach. */
+  private static final int LOOKUP_INTERVAL_MILLIS = 600_000;
+
   private final NodeServices services;
   private final PrivacyHost host;
+  private final CredentialLookups credentialLookups;
   private final String name;
   private final ChannelId id;
   private final MemberId self;
@@ -77,6 +82,8 @@ public final class PrivateChannel {
   private boolean hasLoadedRosterFile;
   private boolean isKeyRingStale;
   private boolean hasUnpublishedChanges = true;
+  private boolean areCredentialsUnchecked = true;
+  private long nextLookupMillis = Long.MIN_VALUE;
 
   /** The result of {@link #findRequiredStatements} for the present key ring, or null. */
   private @Nullable List<Long> requiredStatements;
@@ -84,7 +91,13 @@ public final class PrivateChannel {
   private @Nullable String loggedFailure;
   private @Nullable Digest sealedDigest;
 
-  PrivateChannel(NodeServices services, PrivacyHost host, String name, StatementCopy copy) {
+  PrivateChannel(
+      NodeServices services,
+      PrivacyHost host,
+      CredentialLookups credentialLookups,
+      String name,
+      StatementCopy copy) {
+    this.credentialLookups = credentialLookups;
     this.services = services;
     this.host = host;
     this.name = name;
@@ -164,6 +177,7 @@ public final class PrivateChannel {
   public void invalidateState() {
     isKeyRingStale = true;
     hasUnpublishedChanges = true;
+    areCredentialsUnchecked = true;
     requiredStatements = null;
     updateTimer.scheduleWithin(0);
   }
@@ -172,6 +186,9 @@ public final class PrivateChannel {
     refreshKeyRing();
     if (isCaughtUp) {
       completeFirstRoster();
+      if (keyRing.getRoster().getAdministrator().equals(self)) {
+        lookUpMissingCredentials();
+      }
     }
     reader.setCaughtUp(isCaughtUp);
     host.onStreamChanged(id);
@@ -327,18 +344,43 @@ public final class PrivateChannel {
     return MemberCredentials.findCredentials(statements, members, services.identity()::isTrusted);
   }
 
-  /** An appointment has no credentials, and neither has an addition by an earlier release. */
+  /** An addition or an appointment by an earlier release has no credential. */
   private void publishMissingCredentials() {
-    if (!keyRing.getRoster().isMember(self)) {
-      return;
-    }
-    List<MemberId> members = listCredentialRecipients();
-    members.removeAll(findCredentials(members).keySet());
-    for (MemberId member : members) {
+    for (MemberId member : listMembersWithoutCredential()) {
       Credential credential = StoredCredentials.findCredential(services, member);
       if (credential != null) {
         publisher.publishCredential(credential);
       }
+    }
+  }
+
+  private List<MemberId> listMembersWithoutCredential() {
+    if (!keyRing.getRoster().isMember(self)) {
+      return List.of();
+    }
+    List<MemberId> members = listCredentialRecipients();
+    members.removeAll(findCredentials(members).keySet());
+    return members;
+  }
+
+  /** Asks the devices in reach for the credentials that no statement has. */
+  private void lookUpMissingCredentials() {
+    long nowMillis = services.scheduler().getTimeMillis();
+    if (nowMillis < nextLookupMillis || !areCredentialsUnchecked) {
+      return;
+    }
+    List<MemberId> members = listMembersWithoutCredential();
+    areCredentialsUnchecked = !members.isEmpty();
+    for (MemberId member : members) {
+      nextLookupMillis = nowMillis + LOOKUP_INTERVAL_MILLIS;
+      CompletableFuture<?> unused =
+          credentialLookups
+              .requestCredential(member)
+              .thenAccept(
+                  credential ->
+                      services
+                          .scheduler()
+                          .execute(() -> runIfOpen(() -> publisher.publishCredential(credential))));
     }
   }
 
@@ -375,13 +417,16 @@ public final class PrivateChannel {
   /** Adds {@code member} if this device has its credential, and returns whether it has. */
   public boolean tryAddMember(MemberId member) {
     checkChange(member, true);
-    Credential published = findCredentials(List.of(member)).get(member);
-    Credential credential =
-        published == null ? StoredCredentials.findCredential(services, member) : published;
+    Credential credential = findKnownCredential(member);
     if (credential != null) {
       addMember(credential);
     }
     return credential != null;
+  }
+
+  private @Nullable Credential findKnownCredential(MemberId member) {
+    Credential published = findCredentials(List.of(member)).get(member);
+    return published == null ? StoredCredentials.findCredential(services, member) : published;
   }
 
   public void addMember(Credential credential) {
@@ -439,16 +484,43 @@ public final class PrivateChannel {
     }
   }
 
-  public void applyAppointment(Statement appointment) {
-    MemberId appointee = new MemberId(appointment.key());
+  /** Returns null if neither {@code appointment} nor this device has the credential. */
+  @Nullable Credential findAppointeeCredential(AppointmentText appointment) {
+    MemberId appointee = new MemberId(appointment.statement().key());
+    checkAppointment(appointment);
+    return appointment.credentials().stream()
+        .filter(credential -> credential.getMemberId().equals(appointee))
+        .findFirst()
+        .orElseGet(() -> findKnownCredential(appointee));
+  }
+
+  private void checkAppointment(AppointmentText appointment) {
+    Statement statement = appointment.statement();
+    MemberId appointee = new MemberId(statement.key());
     if (services.revocations().isRevoked(appointee)) {
       throw new IllegalArgumentException("member " + appointee + " is revoked");
-    } else if (!appointment.kind().equals(ChannelRoster.APPOINTMENT_KIND)
-        || appointment.signer() != null
-        || statements.addStatement(appointment) == StatementSet.AddResult.FORGED) {
+    } else if (!statement.kind().equals(ChannelRoster.APPOINTMENT_KIND)
+        || statement.signer() != null
+        || !statement.isAuthentic(id, services.authenticator())
+        || !appointment.credentials().stream().allMatch(services.identity()::isTrusted)) {
       throw new IllegalArgumentException(
           "the deployment's authority has not signed this appointment for this channel");
     }
+  }
+
+  /** Takes the result of {@link PrivateChannels#findAppointeeCredential}. */
+  public void applyAppointment(AppointmentText appointment, Credential appointeeCredential) {
+    MemberId appointee = appointeeCredential.getMemberId();
+    checkAppointment(appointment);
+    List<Credential> credentials = new ArrayList<>(appointment.credentials());
+    credentials.add(appointeeCredential);
+    // Written first, so that no crash leaves the appointment without them.
+    for (Credential credential : credentials) {
+      if (findCredentials(List.of(credential.getMemberId())).isEmpty()) {
+        publisher.publishCredential(credential);
+      }
+    }
+    statements.addStatement(appointment.statement());
     publishChanges();
     if (!keyRing.getRoster().getAdministrator().equals(appointee)) {
       throw new IllegalArgumentException("the channel has a later appointment");
@@ -521,6 +593,9 @@ public final class PrivateChannel {
     if (plaintext == null) {
       return null;
     }
+    if (services.store().openLog(id).findOwnPost(draft.id()) != null) {
+      requiredStatements = null; // The logged ciphertext may need this one as its replacement.
+    }
     MessageHeader header = Objects.requireNonNull(draft.header());
     MessageHeader encryptedHeader =
         new MessageHeader(
@@ -539,6 +614,7 @@ public final class PrivateChannel {
   void onRosterChecked() {
     uncheckedAdditions.confirmAllAdditions();
     completeFirstRoster();
+    lookUpMissingCredentials();
   }
 
   private void completeFirstRoster() {
@@ -563,9 +639,10 @@ public final class PrivateChannel {
   /** Implements {@link PrivacyPolicy#findRequiredStatements}. */
   @Nullable List<Long> findRequiredStatements() {
     Set<ByteString> epochIds = new LinkedHashSet<>();
+    List<Statement> replacementParts = new ArrayList<>();
     if (requiredStatements == null
         && tryTask(this::grantAllHeads)
-        && tryTask(() -> epochIds.addAll(readUnsavedEpochIds()))
+        && tryTask(() -> collectUnsavedEpochs(epochIds, replacementParts))
         && epochIds.stream().allMatch(keyRing::hasEpoch)) {
       KeyEpoch current = keyRing.findCurrentEpoch();
       if (current != null) {
@@ -578,32 +655,62 @@ public final class PrivateChannel {
       if (!keyStatements.stream().allMatch(this::survivesStoreLoss)) {
         return null;
       }
-      Set<MemberId> signers = new HashSet<>(List.of(self));
-      keyStatements.forEach(statement -> signers.add(statement.getSignerId()));
+      Set<MemberId> listedDevices = new HashSet<>(keyRing.getRoster().getMembers());
+      listedDevices.add(self);
+      keyStatements.forEach(statement -> listedDevices.add(statement.getSignerId()));
       requiredStatements =
-          Stream.concat(
-                  keyRing.getRoster().findStatements(signers).stream(), keyStatements.stream())
-              .limit(ReplicateRequest.MAX_STATEMENT_COUNT)
+          Stream.of(
+                  replacementParts,
+                  keyStatements,
+                  keyRing.getRoster().findStatements(listedDevices))
+              .flatMap(List::stream)
               .map(Statement::computeFingerprint)
               .collect(Collectors.toList());
     }
     return requiredStatements;
   }
 
-  /** After a restore the log may have a draft under another epoch than the outbox. */
-  private List<ByteString> readUnsavedEpochIds() {
-    List<ByteString> epochIds = new ArrayList<>();
+  /**
+   * Adds the epochs of the unsaved posts to {@code epochIds}. After a restore the log may have a
+   * post under another epoch than the outbox, or under a lost one. The outbox's ciphertext then
+   * replaces it, by the statements that are added to {@code replacementParts}.
+   */
+  private void collectUnsavedEpochs(Set<ByteString> epochIds, List<Statement> replacementParts) {
     ChannelLog log = services.store().openLog(id);
+    List<Post> replacedPosts = new ArrayList<>();
     for (Post pending : services.store().getOutbox().getPendingPosts(id)) {
       FeedPosition position = log.findOwnPost(pending.id());
       Post logged = position == null ? null : log.readPost(position);
       Post post = logged != null && logged.hasSameContent(pending) ? logged : pending;
-      ByteString epochId = ChannelCrypto.findEpochId(post.payload());
-      if (epochId != null && !ChannelCrypto.isDraft(post)) {
-        epochIds.add(epochId);
+      if (hasEpoch(post) || !hasEpoch(pending)) {
+        // A draft gets no acknowledgement before its encryption.
+        addEpochId(epochIds, hasEpoch(post) ? post : pending);
+        continue;
       }
+      PostReplacements replacements = keyRing.getReplacements();
+      Post replacement = replacements.findReplacement(self, post);
+      if (replacement == null || !hasEpoch(replacement)) {
+        replacement = pending;
+        publisher.publishReplacement(post, replacement, replacements.findParts(self, post));
+      }
+      addEpochId(epochIds, replacement);
+      replacedPosts.add(post);
     }
-    return epochIds;
+    refreshKeyRing();
+    replacedPosts.forEach(
+        post -> replacementParts.addAll(keyRing.getReplacements().findParts(self, post)));
+  }
+
+  private boolean hasEpoch(Post post) {
+    ByteString epochId = ChannelCrypto.findEpochId(post.payload());
+    return epochId != null && keyRing.hasEpoch(epochId);
+  }
+
+  private static void addEpochId(Set<ByteString> epochIds, Post post) {
+    ByteString epochId = ChannelCrypto.findEpochId(post.payload());
+    if (epochId != null && !ChannelCrypto.isDraft(post)) {
+      epochIds.add(epochId);
+    }
   }
 
   /** Implements {@link PrivacyPolicy#areKeysShared}. A former member grants only its own keys. */

@@ -1,6 +1,7 @@
 package io.balticrelay.node.internal.privacy;
 
 import io.balticrelay.node.ChannelAccess;
+import io.balticrelay.node.internal.codec.AppointmentText;
 import io.balticrelay.node.internal.roster.AuthorityStatements;
 import io.balticrelay.node.internal.roster.ChannelCrypto;
 import io.balticrelay.node.internal.roster.PrivateChannelNames;
@@ -9,6 +10,7 @@ import io.balticrelay.protocol.channel.PrivacyPolicy;
 import io.balticrelay.protocol.channel.Statement;
 import io.balticrelay.protocol.channel.StatementSet;
 import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.identity.Credential;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.Dependency;
 import io.balticrelay.protocol.message.Post;
@@ -24,9 +26,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -101,7 +105,9 @@ public final class PrivateChannels implements PrivacyPolicy, AutoCloseable {
     String name = Objects.requireNonNull(knownChannels.get(id)).name();
     PrivateChannel channel = channelsByName.get(name);
     if (channel == null || !channel.getStatements().equals(statements)) {
-      channel = new PrivateChannel(services, host, name, Objects.requireNonNull(copies.get(id)));
+      channel =
+          new PrivateChannel(
+              services, host, credentialLookups, name, Objects.requireNonNull(copies.get(id)));
       channelsByName.put(name, channel);
     }
     return channel;
@@ -198,8 +204,16 @@ public final class PrivateChannels implements PrivacyPolicy, AutoCloseable {
     return channel == null ? null : channel.getReader();
   }
 
-  public void releaseAuthor(MemberId author) {
-    channelsByName.values().forEach(channel -> channel.getReader().releaseAuthor(author));
+  /** Releases the messages of {@code author}, or of all authors if it is null. */
+  public void releaseAuthor(@Nullable MemberId author) {
+    channelsByName.forEach(
+        (name, channel) -> {
+          // A delayed grant brings its key within seconds.
+          if (services.followedChannels().findName(ChannelId.fromName(name)) != null
+              && (author != null || !channel.hasDelayedGrant())) {
+            channel.getReader().releaseAuthor(author);
+          }
+        });
   }
 
   public void onMemberRevoked() {
@@ -236,6 +250,24 @@ public final class PrivateChannels implements PrivacyPolicy, AutoCloseable {
     services.followedChannels().checkFollowed(name);
     host.attachChannel(name);
     return Objects.requireNonNull(channelsByName.get(name));
+  }
+
+  /**
+   * Fails with {@code KEY_UNAVAILABLE} if neither this device nor a lookup finds the credential.
+   */
+  public CompletableFuture<Credential> findAppointeeCredential(
+      String name, AppointmentText appointment) {
+    MemberId appointee = new MemberId(appointment.statement().key());
+    return services
+        .calls()
+        .supplyResult(
+            services.createLogGate(name),
+            () -> Optional.ofNullable(getChannel(name).findAppointeeCredential(appointment)))
+        .thenCompose(
+            known ->
+                known
+                    .map(CompletableFuture::completedFuture)
+                    .orElseGet(() -> credentialLookups.requestCredential(appointee)));
   }
 
   /** Runs on the protocol thread. */
@@ -296,11 +328,16 @@ public final class PrivateChannels implements PrivacyPolicy, AutoCloseable {
   public Plaintext openMessage(String name, StoredMessage message) {
     return PrivateChannelNames.isPrivate(name)
         ? openPost(name, message.author(), message.toPost(), message.offset())
-        : new Plaintext(message.payload(), false);
+        : new Plaintext(message.payload(), false, false);
   }
 
   public boolean isPending(String name, StoredMessage message) {
     return PrivateChannelNames.isPrivate(name) && openMessage(name, message).isPending();
+  }
+
+  public boolean isOverdue(String name, StoredMessage message) {
+    PrivateReader reader = findReader(name);
+    return reader != null && reader.mayBeOverdue(message) && openMessage(name, message).isOverdue();
   }
 
   /** Returns whether this device is known not to be among the readers of {@code message}. */

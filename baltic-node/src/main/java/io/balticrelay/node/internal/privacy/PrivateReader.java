@@ -10,13 +10,9 @@ import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.protocol.message.Post;
-import io.balticrelay.protocol.port.StateStore;
 import io.balticrelay.protocol.port.StoreException;
-import io.balticrelay.protocol.wire.WireReader;
-import io.balticrelay.protocol.wire.WireWriter;
 import io.balticrelay.store.ChannelReader;
 import io.balticrelay.store.record.StoredMessage;
-import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -27,8 +23,10 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides whether the streams of a private channel deliver a message, wait for it, or skip it. A
- * skip is durable before any stream passes the message, so no restart takes it back.
+ * Decides whether the streams of a private channel deliver a message, wait for it, report it as
+ * unreadable, or skip it. They skip only an invalid message, or after a release: no roster proves
+ * that an addition or a key will never arrive. A timeout or a release is durable before any stream
+ * passes the message, so no restart takes it back.
  *
  * <p>Any thread may read; the methods that change state run on the protocol thread.
  */
@@ -36,13 +34,13 @@ public final class PrivateReader {
   /** How long the statement that adds an author may arrive after that author's message. */
   private static final int STATEMENT_TIMEOUT_MILLIS = 30_000;
 
-  private static final String STATE_KEY_PREFIX = "skipped-";
+  /** The key of a release of all authors in {@link #releasedOffsets}. */
+  private static final MemberId ALL_AUTHORS = new MemberId(0);
 
   private final NodeServices services;
   private final PrivacyHost host;
   private final ChannelId id;
   private final MemberId self;
-  private final StateStore state;
   private final ChannelCrypto crypto;
   private final Supplier<KeyRing> keyRingSupplier;
   private final StatementCopy copy;
@@ -53,7 +51,13 @@ public final class PrivateReader {
   private final Map<MemberId, Boolean> hasKeyByUnlistedAuthor = new ConcurrentHashMap<>();
 
   /** The offset through which each author's undecryptable messages are skipped. */
-  private final Map<MemberId, Long> skippedOffsets = new ConcurrentHashMap<>();
+  private final AuthorOffsets releasedOffsets;
+
+  /** The offset through which each author's undecryptable messages have outlasted the timeout. */
+  private final AuthorOffsets overdueOffsets;
+
+  /** The offset of a message that is known to be readable. */
+  private volatile long readableOffset;
 
   /** The authors, none of them a member, for whose messages a timeout or a sync is running. */
   private final Set<MemberId> awaitedAuthors = ConcurrentHashMap.newKeySet();
@@ -78,26 +82,21 @@ public final class PrivateReader {
     this.host = host;
     this.id = id;
     this.self = services.identity().getMemberId();
-    this.state = services.store().getChannelState(id);
     this.crypto = crypto;
     this.keyRingSupplier = keyRingSupplier;
     this.copy = copy;
     this.confirmations = new SkipConfirmations(id, copy.getStatements(), services.authenticator());
     this.answerTimer = new Timer(services.scheduler(), this::answerSkipRequests);
-    for (String stateKey : state.listKeys(STATE_KEY_PREFIX)) {
-      byte[] value = state.readValue(stateKey);
-      if (value != null) {
-        skippedOffsets.put(
-            MemberId.parse(stateKey.substring(STATE_KEY_PREFIX.length())),
-            WireReader.decodeValue(ByteBuffer.wrap(value), WireReader::readVarint));
-      }
-    }
+    this.releasedOffsets = new AuthorOffsets(services, id, "skipped-");
+    this.overdueOffsets = new AuthorOffsets(services, id, "overdue-");
     refreshCaughtUp();
     answerTimer.scheduleWithin(0);
   }
 
   /** Decrypts a post. {@code offset} is 0 if it is in no stream. */
-  public Plaintext openPost(MemberId author, Post post, long offset) {
+  public Plaintext openPost(MemberId author, Post logged, long offset) {
+    KeyRing keyRing = keyRingSupplier.get();
+    Post post = keyRing.selectCiphertext(author, logged);
     ByteString epochId = ChannelCrypto.findEpochId(post.payload());
     if (epochId == null) {
       return Plaintext.INVALID;
@@ -105,19 +104,22 @@ public final class PrivateReader {
       // No grant can deliver the key of another author's draft.
       return author.equals(self) ? Plaintext.fromBytes(crypto.openDraft(post)) : Plaintext.INVALID;
     }
-    KeyRing keyRing = keyRingSupplier.get();
     ChannelRoster roster = keyRing.getRoster();
     ByteString key = keyRing.findKey(epochId);
     if (key != null && roster.isListed(author)) {
       return Plaintext.fromBytes(crypto.openPost(key, author, post));
-    } else if (offset > 0 && offset <= skippedOffsets.getOrDefault(author, 0L)) {
+    } else if ((key != null && crypto.openPost(key, author, post) == null)
+        || releasedOffsets.coversOffset(author, offset)
+        || releasedOffsets.coversOffset(ALL_AUTHORS, offset)) {
       return Plaintext.INVALID;
+    } else if (overdueOffsets.coversOffset(author, offset)) {
+      // A reader gains nothing by passing the last messages, which may yet become readable.
+      return hasReadableSuccessor(keyRing, offset) ? Plaintext.OVERDUE : Plaintext.PENDING;
     }
     if (roster.isListed(author)) {
       blockingEpochId = epochId;
     } else if (offset > 0 && roster.isMember(self)) {
-      boolean hasKey = key != null && crypto.openPost(key, author, post) != null;
-      hasKeyByUnlistedAuthor.merge(author, hasKey, Boolean::logicalOr);
+      hasKeyByUnlistedAuthor.merge(author, key != null, Boolean::logicalOr);
     }
     if (!roster.isMember(author)
         && offset > 0
@@ -126,6 +128,30 @@ public final class PrivateReader {
       services.scheduler().execute(() -> awaitStatements(author, offset));
     }
     return Plaintext.PENDING;
+  }
+
+  /**
+   * Returns whether this device has the key of a listed device's next message after {@code offset}.
+   */
+  private boolean hasReadableSuccessor(KeyRing keyRing, long offset) {
+    if (offset < readableOffset) {
+      return true;
+    }
+    ChannelReader reader = services.store().getReader(id);
+    for (MemberId author : getListedDevices()) {
+      long nextOffset = reader.findNextOffset(author, offset);
+      List<StoredMessage> messages =
+          nextOffset > 0 ? reader.read(nextOffset - 1, 1, Integer.MAX_VALUE) : List.of();
+      for (StoredMessage message : messages) {
+        ByteString epochId =
+            ChannelCrypto.findEpochId(keyRing.selectCiphertext(author, message.toPost()).payload());
+        if (epochId != null && keyRing.findKey(epochId) != null) {
+          readableOffset = nextOffset;
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   private void awaitStatements(MemberId author, long offset) {
@@ -141,7 +167,7 @@ public final class PrivateReader {
               }
               try {
                 if (offset <= expiredOffset && isSkippable(author)) {
-                  skipMessages(author, expiredOffset);
+                  passMessages(overdueOffsets, author, expiredOffset);
                 } else {
                   resumeStreams(author);
                 }
@@ -174,9 +200,13 @@ public final class PrivateReader {
     if (!copy.isOpen() || !roster.getAdministrator().equals(self)) {
       return;
     }
-    confirmations.confirmSkips(roster, new TreeSet<>(skippedOffsets.keySet()));
+    Set<MemberId> decidedAuthors = new TreeSet<>(overdueOffsets.getAuthors());
+    decidedAuthors.addAll(releasedOffsets.getAuthors());
+    // A member's messages may be released here, and still get their key elsewhere.
+    decidedAuthors.removeIf(author -> author.equals(ALL_AUTHORS) || roster.isMember(author));
+    confirmations.confirmSkips(roster, decidedAuthors);
     for (MemberId author : confirmations.findRequestedAuthors(roster)) {
-      if (!skippedOffsets.containsKey(author)
+      if (!decidedAuthors.contains(author)
           && (!roster.isListed(author) || roster.isRevoked(author))) {
         answerTimer.scheduleWithin(STATEMENT_TIMEOUT_MILLIS);
         try {
@@ -201,24 +231,19 @@ public final class PrivateReader {
     }
   }
 
-  private void skipMessages(MemberId author, long lastOffset) {
-    long offset = Math.max(lastOffset, skippedOffsets.getOrDefault(author, 0L));
-    state.writeValue(
-        STATE_KEY_PREFIX + author, WireWriter.encodeValue(writer -> writer.writeVarint(offset)));
-    services
-        .store()
-        .syncWrites(
-            id,
-            failure -> {
-              if (failure == null) {
-                skippedOffsets.merge(author, offset, Math::max);
-                blockingEpochId = null;
-                answerTimer.scheduleWithin(0);
-                resumeStreams(author);
-              } else {
-                onSkipFailed(author, failure);
-              }
-            });
+  private void passMessages(AuthorOffsets offsets, MemberId author, long lastOffset) {
+    offsets.raiseOffset(
+        author,
+        lastOffset,
+        failure -> {
+          if (failure == null) {
+            blockingEpochId = null;
+            answerTimer.scheduleWithin(0);
+            resumeStreams(author);
+          } else {
+            onSkipFailed(author, failure);
+          }
+        });
   }
 
   private void onSkipFailed(MemberId author, StoreException failure) {
@@ -231,12 +256,20 @@ public final class PrivateReader {
     host.onStreamChanged(id);
   }
 
-  /** Skips the present messages of {@code author} that are unreadable, unless it is a member. */
-  void releaseAuthor(MemberId author) {
+  /**
+   * Skips the present unreadable messages of {@code author}, or of all authors if it is null. A
+   * device that is no member skips only other non-members, since its addition would bring the keys.
+   */
+  void releaseAuthor(@Nullable MemberId author) {
     ChannelRoster roster = keyRingSupplier.get().getRoster();
-    if ((roster.isListed(author) || hasKeyByUnlistedAuthor.containsKey(author))
-        && !roster.isMember(author)) {
-      skipMessages(author, getMessageCount());
+    ChannelReader reader = services.store().getReader(id);
+    boolean isReleased =
+        author == null
+            ? roster.isMember(self)
+            : (roster.isMember(self) || (roster.isListed(author) && !roster.isMember(author)))
+                && reader.findNextOffset(author, reader.getFloorOffset()) > 0;
+    if (isReleased) {
+      passMessages(releasedOffsets, author == null ? ALL_AUTHORS : author, getMessageCount());
     }
   }
 
@@ -259,6 +292,13 @@ public final class PrivateReader {
     return !roster.isMember(self)
         && message.offset() <= comparedOffset
         && (header == null || header.keyEpoch() - 1 <= roster.getHighestSignedVersion());
+  }
+
+  /**
+   * Returns false, without decrypting it, if {@code message} is not {@link Plaintext#isOverdue}.
+   */
+  boolean mayBeOverdue(StoredMessage message) {
+    return overdueOffsets.coversOffset(message.author(), message.offset());
   }
 
   public boolean isFormerMember() {

@@ -12,9 +12,9 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The statements by which members ask the administrator whether to skip an author's unreadable
- * messages. After an interrupted comparison, a member may have a message without its author's
- * addition or epoch. Confined to the protocol thread.
+ * The statements by which members ask the administrator whether to stop waiting for an author's
+ * unreadable messages. After an interrupted comparison, a member may have a message without its
+ * author's addition or epoch. Confined to the protocol thread.
  */
 final class SkipConfirmations {
   /**

@@ -1,7 +1,7 @@
 package io.balticrelay.node.internal.roster;
 
 import com.google.protobuf.ByteString;
-import io.balticrelay.node.identity.Crypto;
+import io.balticrelay.node.identity.AesGcmCipher;
 import io.balticrelay.node.identity.DeviceIdentity;
 import io.balticrelay.node.internal.codec.ByteBuffers;
 import io.balticrelay.protocol.identity.MemberId;
@@ -118,6 +118,27 @@ public final class ChannelCrypto {
     return key == null ? null : ByteString.copyFrom(key);
   }
 
+  /**
+   * Returns an envelope with the payload of {@code replacement}, which only {@code logged} opens.
+   */
+  public ByteString sealReplacement(Post logged, Post replacement) {
+    byte[] payload = ByteBuffers.copyBytes(replacement.payload());
+    byte[] nonce = deriveSecret("replacement nonce", payload);
+    return ByteString.copyFrom(
+        sealEnvelope(nonce, DRAFT_ID, deriveReplacementKey(logged), encodeContext('R'), payload));
+  }
+
+  public byte @Nullable [] openReplacement(Post logged, ByteString envelope) {
+    return findEpochId(envelope.asReadOnlyByteBuffer()) == null
+        ? null
+        : openEnvelope(deriveReplacementKey(logged), encodeContext('R'), envelope.toByteArray());
+  }
+
+  private static ByteString deriveReplacementKey(Post logged) {
+    return ByteString.copyFrom(
+        computeMac(ByteBuffers.copyBytes(logged.payload()), "replacement key"));
+  }
+
   /** Uses a random nonce, so that a carrier cannot tell which steps have equal plaintexts. */
   public byte[] sealDigestStep(
       ByteString epochId, ByteString key, char step, byte[] body, Random random) {
@@ -146,8 +167,10 @@ public final class ChannelCrypto {
     System.arraycopy(nonce, 0, envelope, 0, Post.NONCE_BYTES);
     epochId.copyTo(envelope, Post.NONCE_BYTES);
     try {
-      createCipher(Cipher.ENCRYPT_MODE, key, envelope, context)
-          .doFinal(plaintext, 0, plaintext.length, envelope, HEADER_BYTES);
+      byte[] ciphertext =
+          createCipher(Cipher.ENCRYPT_MODE, key, envelope, context)
+              .transformBytes(plaintext, 0, plaintext.length);
+      System.arraycopy(ciphertext, 0, envelope, HEADER_BYTES, ciphertext.length);
       return envelope;
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("AES-GCM encryption has failed", e);
@@ -158,7 +181,7 @@ public final class ChannelCrypto {
   private static byte @Nullable [] openEnvelope(ByteString key, byte[] context, byte[] envelope) {
     try {
       return createCipher(Cipher.DECRYPT_MODE, key, envelope, context)
-          .doFinal(envelope, HEADER_BYTES, envelope.length - HEADER_BYTES);
+          .transformBytes(envelope, HEADER_BYTES, envelope.length - HEADER_BYTES);
     } catch (BadPaddingException e) {
       return null;
     } catch (GeneralSecurityException e) {
@@ -173,14 +196,12 @@ public final class ChannelCrypto {
         : ByteString.copyFrom(envelope.duplicate(), HEADER_BYTES).substring(Post.NONCE_BYTES);
   }
 
-  private static Cipher createCipher(int mode, ByteString key, byte[] envelope, byte[] context)
-      throws GeneralSecurityException {
-    Cipher cipher = Crypto.createAesGcmCipher();
-    cipher.init(
+  private static AesGcmCipher createCipher(
+      int mode, ByteString key, byte[] envelope, byte[] context) throws GeneralSecurityException {
+    return new AesGcmCipher(
         mode,
-        new SecretKeySpec(key.toByteArray(), "AES"),
-        new GCMParameterSpec(TAG_BYTES * Byte.SIZE, envelope, 0, Post.NONCE_BYTES));
-    cipher.updateAAD(context);
-    return cipher;
+        key.toByteArray(),
+        new GCMParameterSpec(TAG_BYTES * Byte.SIZE, envelope, 0, Post.NONCE_BYTES),
+        context);
   }
 }

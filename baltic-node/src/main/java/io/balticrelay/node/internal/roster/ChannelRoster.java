@@ -62,6 +62,10 @@ public final class ChannelRoster {
 
   private final SortedMap<MemberId, Entry> entries = new TreeMap<>();
   private final List<Statement> statements = new ArrayList<>();
+
+  /** A change lists only the latest removals, which lead to the earlier ones. */
+  private final List<Statement> namedRemovals = new ArrayList<>();
+
   private final SortedMap<MemberId, ByteString> publicKeys = new TreeMap<>();
   private final Map<RemovalGraph.Key, Statement> changesByKey = new HashMap<>();
   private final Map<RemovalGraph.Key, RemovalGraph> removalGraphs;
@@ -177,9 +181,7 @@ public final class ChannelRoster {
           Entry change = signedEarlierEntries.get(member);
           applyEarlierRemoval(member, entry, isNamed, change, earlierEntries, copiedVersionsByTerm);
         }
-        if (!isNamed) {
-          statements.add(removal.statement());
-        }
+        (isNamed ? namedRemovals : statements).add(removal.statement());
       }
     }
     highestVersions.keySet().removeAll(entries.keySet());
@@ -569,6 +571,11 @@ public final class ChannelRoster {
                 || (statement.kind().equals(MEMBER_KIND)
                     && statement.version() != version
                     && !members.contains(new MemberId(statement.key()))));
+    for (Statement removal : namedRemovals) {
+      if (isMember(new MemberId(removal.key()))) {
+        selected.add(removal);
+      }
+    }
     return selected;
   }
 

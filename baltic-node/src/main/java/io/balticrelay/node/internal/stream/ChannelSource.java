@@ -70,6 +70,18 @@ final class ChannelSource implements MessageSource {
     }
   }
 
+  /**
+   * Returns the cursor after the overdue messages of {@code batch} that directly follow {@code
+   * first}.
+   */
+  private Cursor findOverdueEnd(List<StoredMessage> batch, StoredMessage first) {
+    int index = (int) (first.offset() - batch.get(0).offset());
+    while (index + 1 < batch.size() && messageFactory.isOverdue(name, batch.get(index + 1))) {
+      index++;
+    }
+    return new Cursor(batch.get(index).offset(), batch.get(index).prefixHash());
+  }
+
   /** Only decryption can tell whether a private channel's messages are readable. */
   @Override
   public boolean mayEndAtGap(Cursor cursor) {
@@ -130,6 +142,7 @@ final class ChannelSource implements MessageSource {
           if (!messages.isEmpty()) {
             return new Batch(messages, end, Remainder.AVAILABLE);
           }
+          messageFactory.checkOverdueMessage(name, message, findOverdueEnd(stored, message));
           unreadableMessages.checkMessage(name, reader, message);
           return new Batch(
               messages,

@@ -384,6 +384,9 @@ public final class DeviceStream {
           && name != null
           && (state.includesBackfill || !(isOvertaken || stored.arrival() == Arrival.BACKFILL))
           && !messageFactory.addMessage(messages, name, stored, next, isOvertaken)) {
+        if (messages.isEmpty()) {
+          messageFactory.checkOverdueMessage(name, stored, next);
+        }
         return new Batch(messages, end, messages.isEmpty() ? Remainder.NONE : Remainder.AVAILABLE);
       }
       end = next;

@@ -1,5 +1,7 @@
 package io.balticrelay.node.internal.stream;
 
+import io.balticrelay.node.BalticException;
+import io.balticrelay.node.BalticException.Reason;
 import io.balticrelay.node.Cursor;
 import io.balticrelay.node.Message;
 import io.balticrelay.node.MessageId;
@@ -51,6 +53,7 @@ public final class MessageFactory {
    *
    * @param isOvertaken whether the device stream has delivered a successor in another channel
    * @return false if it cannot be decrypted yet, so that a stream must stop before it
+   * @see #checkOverdueMessage
    */
   boolean addMessage(
       List<Message> output,
@@ -64,7 +67,28 @@ public final class MessageFactory {
       servedOffsets.recordOffset(channel, stored.offset());
       output.add(createMessage(channel, stored, cursor, payload, isOvertaken));
     }
-    return !plaintext.isPending();
+    return !plaintext.isPending() && !plaintext.isOverdue();
+  }
+
+  boolean isOverdue(String channel, StoredMessage stored) {
+    return privateChannels.isOverdue(channel, stored);
+  }
+
+  /** Throws {@link Reason#UNREADABLE} if the wait for the key of {@code stored} has timed out. */
+  void checkOverdueMessage(String channel, StoredMessage stored, Cursor resumeCursor) {
+    if (isOverdue(channel, stored)) {
+      throw new BalticException(
+          Reason.UNREADABLE,
+          "the addition or the key of member "
+              + stored.author()
+              + " has not arrived, so its message at offset "
+              + stored.offset()
+              + " of channel '"
+              + channel
+              + "' is unreadable; retry later, or resume from cursor "
+              + resumeCursor,
+          resumeCursor);
+    }
   }
 
   private Message createMessage(

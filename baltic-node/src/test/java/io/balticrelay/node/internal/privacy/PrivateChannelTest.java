@@ -9,8 +9,10 @@ import static io.balticrelay.node.TestDeployment.readMessages;
 import static io.balticrelay.node.TestDeployment.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.balticrelay.node.Appointments;
+import io.balticrelay.node.BalticException;
 import io.balticrelay.node.BalticException.Reason;
 import io.balticrelay.node.BalticNode;
 import io.balticrelay.node.ChannelMembers;
@@ -43,6 +45,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletionException;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -280,7 +283,7 @@ final class PrivateChannelTest {
   }
 
   @Test
-  void postsOfAFaultyNonMemberAreSkipped() throws IOException {
+  void postsOfAFaultyNonMemberAreReportedUntilARelease() throws IOException {
     NodeEngine engine =
         NodeEngine.startNode(
             (DefaultNodeBuilder)
@@ -303,10 +306,16 @@ final class PrivateChannelTest {
       awaitResult(creator.awaitMessageCount(channel, 2));
       saveText(creator, "genuine");
 
-      assertStreamHas(creator, "genuine");
-      assertThat(decodePayloads(readMessages(creator.subscribeAll(Cursor.START), 1)))
+      Cursor cursor = awaitUnreadable(() -> assertStreamHas(creator, "genuine"));
+      assertThat(cursor.offset()).isEqualTo(2);
+      assertThat(decodePayloads(readMessages(creator.subscribe(channel, cursor), 1)))
+          .containsExactly("genuine");
+      Cursor deviceCursor =
+          awaitUnreadable(() -> readMessages(creator.subscribeAll(Cursor.START), 1));
+      assertThat(decodePayloads(readMessages(creator.subscribeAll(deviceCursor), 1)))
           .containsExactly("genuine");
 
+      awaitResult(creator.releaseHeldMessages(engine.identity.getMemberId()));
       creator.abort();
       creator = deployment.startNode(deployment.createBuilder("creator").setOffline(true));
       assertThat(decodePayloads(awaitResult(creator.subscribeAll(Cursor.START).readAvailable())))
@@ -428,6 +437,14 @@ final class PrivateChannelTest {
 
   private List<String> readHistory(BalticNode node) {
     return decodePayloads(awaitResult(node.readHistory(channel, HistoryQuery.NEWEST)).messages());
+  }
+
+  /** Returns the resume cursor of the failure of {@code read}. */
+  private static Cursor awaitUnreadable(Runnable read) {
+    BalticException refusal =
+        (BalticException) catchThrowableOfType(CompletionException.class, read::run).getCause();
+    assertThat(refusal.getReason()).isEqualTo(BalticException.Reason.UNREADABLE);
+    return refusal.getResumeCursor();
   }
 
   private void assertStreamHas(BalticNode node, String... expectedTexts) {
