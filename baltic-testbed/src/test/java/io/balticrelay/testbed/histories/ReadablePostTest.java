@@ -1,5 +1,6 @@
 package io.balticrelay.testbed.histories;
 
+import io.balticrelay.testing.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
@@ -152,21 +153,7 @@ final class ReadablePostTest extends PrivateChannelFixture {
     }
     texts.forEach(text -> world.awaitResult(postText(creator, text).stored()));
     world.runFor(SETTLE_MILLIS);
-    for (Device device : world.devices) {
-      copyDirectory(device);
-    }
-    // The drafts now get an epoch that no copy has.
-    world.awaitResult(creator.getNode().removeChannelMember(channel, newcomer.id));
-    creator.setDisconnected(false);
-    world.runFor(SETTLE_MILLIS);
-    for (Device device : world.devices) {
-      device.killProcess();
-    }
-    copySegments(creator);
-    for (Device device : world.devices) {
-      Device.copyTree(getBackupDirectory(device), device.directory);
-      device.bringOnline();
-    }
+    restoreWithLaterSegments(() -> {}, ".segment");
 
     texts.add("last");
     saveText(creator, "last");
@@ -175,6 +162,65 @@ final class ReadablePostTest extends PrivateChannelFixture {
     assertThat(readTexts(creator)).isEqualTo(texts);
     creator.killProcess();
     assertThat(readTexts(member)).isEqualTo(texts);
+  }
+
+  @Test
+  void streamReportsALoggedPostWhoseEpochAndDraftAreLost() throws IOException {
+    addMember(member);
+    addMember(newcomer);
+    followChannel(member);
+    creator.setDisconnected(true);
+    restoreWithLaterSegments(() -> postText(creator, "lost"), ".segment");
+    saveText(creator, "last");
+
+    for (Device reader : List.of(member, creator)) {
+      BalticException refusal = catchThrowableOfType(BalticException.class, () -> readTexts(reader));
+
+      assertThat(refusal).extracting(BalticException::getReason).isEqualTo(Reason.UNREADABLE);
+      assertThat(readTexts(reader, false, refusal.getResumeCursor())).containsExactly("last");
+    }
+  }
+
+  @Test
+  @ExpectedFailure("a stored post whose only ciphertext has a lost epoch blocks its successors")
+  void postIsSavedAfterAStoredCiphertextWhoseEpochIsLost() throws IOException {
+    addMember(member);
+    addMember(newcomer);
+    followChannel(member);
+    creator.setDisconnected(true);
+    world.awaitResult(postText(creator, "lost").stored());
+    // With two peers, the post is encrypted and stays in the outbox.
+    List.of(0, 4, 5).forEach(index -> world.devices.get(index).closeProcess());
+    restoreWithLaterSegments(() -> {}, ".segment", "outbox");
+
+    saveText(creator, "last");
+  }
+
+  /**
+   * Copies all devices, lets the disconnected creator remove a member, run {@code action} and
+   * connect, and restores the copies. The creator keeps its files with {@code nameSuffixes}.
+   */
+  private void restoreWithLaterSegments(Runnable action, String... nameSuffixes) throws IOException {
+    for (Device device : world.devices) {
+      copyDirectory(device);
+    }
+    // The drafts now get an epoch that no copy has.
+    world.awaitResult(creator.getNode().removeChannelMember(channel, newcomer.id));
+    action.run();
+    creator.setDisconnected(false);
+    world.runFor(SETTLE_MILLIS);
+    for (Device device : world.devices) {
+      if (device.hasProcess()) {
+        device.killProcess();
+      }
+    }
+    for (String suffix : nameSuffixes) {
+      copyFiles(creator, suffix);
+    }
+    for (Device device : world.devices) {
+      Device.copyTree(getBackupDirectory(device), device.directory);
+      device.bringOnline();
+    }
   }
 
   private Path getBackupDirectory(Device device) {
@@ -186,9 +232,9 @@ final class ReadablePostTest extends PrivateChannelFixture {
     return getBackupDirectory(device);
   }
 
-  private void copySegments(Device device) throws IOException {
+  private void copyFiles(Device device, String nameSuffix) throws IOException {
     try (Stream<Path> paths = Files.walk(device.directory)) {
-      for (Path file : paths.filter(path -> path.toString().endsWith(".segment")).toList()) {
+      for (Path file : paths.filter(path -> path.toString().endsWith(nameSuffix)).toList()) {
         Files.copy(
             file,
             getBackupDirectory(device).resolve(device.directory.relativize(file)),

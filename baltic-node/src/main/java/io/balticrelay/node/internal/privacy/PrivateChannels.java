@@ -336,8 +336,7 @@ public final class PrivateChannels implements PrivacyPolicy, AutoCloseable {
   }
 
   public boolean isOverdue(String name, StoredMessage message) {
-    PrivateReader reader = findReader(name);
-    return reader != null && reader.mayBeOverdue(message) && openMessage(name, message).isOverdue();
+    return PrivateChannelNames.isPrivate(name) && openMessage(name, message).isOverdue();
   }
 
   /** Returns whether this device is known not to be among the readers of {@code message}. */

@@ -45,6 +45,7 @@ public final class PrivateReader {
   private final Supplier<KeyRing> keyRingSupplier;
   private final StatementCopy copy;
   private final SkipConfirmations confirmations;
+  private final LostEpochs lostEpochs;
   private final Timer answerTimer;
 
   /** The unlisted authors at which a stream has waited, and whether they have used a valid key. */
@@ -86,6 +87,7 @@ public final class PrivateReader {
     this.keyRingSupplier = keyRingSupplier;
     this.copy = copy;
     this.confirmations = new SkipConfirmations(id, copy.getStatements(), services.authenticator());
+    this.lostEpochs = new LostEpochs(services, id, copy, keyRingSupplier);
     this.answerTimer = new Timer(services.scheduler(), this::answerSkipRequests);
     this.releasedOffsets = new AuthorOffsets(services, id, "skipped-");
     this.overdueOffsets = new AuthorOffsets(services, id, "overdue-");
@@ -112,7 +114,11 @@ public final class PrivateReader {
         || releasedOffsets.coversOffset(author, offset)
         || releasedOffsets.coversOffset(ALL_AUTHORS, offset)) {
       return Plaintext.INVALID;
-    } else if (overdueOffsets.coversOffset(author, offset)) {
+    } else if (overdueOffsets.coversOffset(author, offset)
+        || (offset > 0
+            && roster.isListed(author)
+            && roster.isMember(self)
+            && lostEpochs.checkEpoch(author, post.id(), epochId))) {
       // A reader gains nothing by passing the last messages, which may yet become readable.
       return hasReadableSuccessor(keyRing, offset) ? Plaintext.OVERDUE : Plaintext.PENDING;
     }
@@ -294,13 +300,6 @@ public final class PrivateReader {
         && (header == null || header.keyEpoch() - 1 <= roster.getHighestSignedVersion());
   }
 
-  /**
-   * Returns false, without decrypting it, if {@code message} is not {@link Plaintext#isOverdue}.
-   */
-  boolean mayBeOverdue(StoredMessage message) {
-    return overdueOffsets.coversOffset(message.author(), message.offset());
-  }
-
   public boolean isFormerMember() {
     ChannelRoster roster = keyRingSupplier.get().getRoster();
     return roster.isListed(self) && !roster.isMember(self);
@@ -327,6 +326,7 @@ public final class PrivateReader {
 
   /** Forgets what readers waited for under an earlier roster. They then read again. */
   void onKeyRingChanged() {
+    lostEpochs.readStatements();
     answerTimer.scheduleWithin(0);
     blockingEpochId = null;
     host.onStreamChanged(id);
