@@ -1,6 +1,5 @@
 package io.balticrelay.testbed.histories;
 
-import io.balticrelay.testing.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
@@ -10,6 +9,7 @@ import io.balticrelay.node.Cursor;
 import io.balticrelay.node.PostReceipt;
 import io.balticrelay.node.Subscription;
 import io.balticrelay.protocol.message.Post;
+import io.balticrelay.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -174,7 +174,8 @@ final class ReadablePostTest extends PrivateChannelFixture {
     saveText(creator, "last");
 
     for (Device reader : List.of(member, creator)) {
-      BalticException refusal = catchThrowableOfType(BalticException.class, () -> readTexts(reader));
+      BalticException refusal =
+          catchThrowableOfType(BalticException.class, () -> readTexts(reader));
 
       assertThat(refusal).extracting(BalticException::getReason).isEqualTo(Reason.UNREADABLE);
       assertThat(readTexts(reader, false, refusal.getResumeCursor())).containsExactly("last");
@@ -200,7 +201,8 @@ final class ReadablePostTest extends PrivateChannelFixture {
    * Copies all devices, lets the disconnected creator remove a member, run {@code action} and
    * connect, and restores the copies. The creator keeps its files with {@code nameSuffixes}.
    */
-  private void restoreWithLaterSegments(Runnable action, String... nameSuffixes) throws IOException {
+  private void restoreWithLaterSegments(Runnable action, String... nameSuffixes)
+      throws IOException {
     for (Device device : world.devices) {
       copyDirectory(device);
     }
