@@ -19,22 +19,16 @@ public final class LogEvictor {
   private final NodeContext context;
   private final BooleanSupplier isHandedOver;
   private final BooleanSupplier isOwnFeedSaved;
-  private final Runnable beforeEviction;
 
   /**
    * Takes {@code isOwnFeedSaved}, which is false while an own message outside the outbox lacks
    * holders. The log itself keeps the posts of the outbox.
    */
-  public LogEvictor(
-      Channel channel,
-      BooleanSupplier isHandedOver,
-      BooleanSupplier isOwnFeedSaved,
-      Runnable beforeEviction) {
+  public LogEvictor(Channel channel, BooleanSupplier isHandedOver, BooleanSupplier isOwnFeedSaved) {
     this.channel = channel;
     this.context = channel.getContext();
     this.isHandedOver = isHandedOver;
     this.isOwnFeedSaved = isOwnFeedSaved;
-    this.beforeEviction = beforeEviction;
   }
 
   /** Returns whether the log is to lose all its messages, and has not yet. */
@@ -54,7 +48,6 @@ public final class LogEvictor {
       context.tryStoreOperation(channel::markCache);
     }
     if (channel.isCache() && isOwnFeedSaved.getAsBoolean()) {
-      beforeEviction.run();
       channel.getLog().evictMessages(channel.getMaxBytes());
     }
   }

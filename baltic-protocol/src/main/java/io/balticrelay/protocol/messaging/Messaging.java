@@ -45,9 +45,10 @@ public interface Messaging {
    * Adds {@code post} to the outbox, unless its id is known already, and retries until it is saved.
    *
    * @param onStored runs when the post is durable on this device, or the write has failed
+   * @return false if the store has refused the post
    * @throws IllegalStateException if {@code channel} is not followed
    */
-  void postMessage(ChannelId channel, Post post, MessageStore.SyncCallback onStored);
+  boolean postMessage(ChannelId channel, Post post, MessageStore.SyncCallback onStored);
 
   /**
    * Reconciles {@code digest} with the other followers of {@code channel} that have attached one,

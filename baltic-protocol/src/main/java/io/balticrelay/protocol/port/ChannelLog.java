@@ -170,6 +170,25 @@ public interface ChannelLog {
   @Nullable FeedPosition findOwnPost(long postId);
 
   /**
+   * Returns whether an own post with the id {@code postId} has a tombstone.
+   *
+   * @throws StoreException if a read fails
+   */
+  default boolean hasPrunedOwnId(long postId) {
+    return false;
+  }
+
+  /** Like {@link #hasPrunedOwnId}, but also compares the content. */
+  default boolean hasPrunedOwnPost(Post post) {
+    return false;
+  }
+
+  /** Returns whether the own message that {@code named} names has a readable tombstone. */
+  default boolean hasPrunedOwnMessage(Dependency named) {
+    return false;
+  }
+
+  /**
    * Returns {@link HeaderExtension#encodeRepeatMarks} for an own {@code post} that the log does not
    * hold, on the branch that ends at {@code head}.
    *

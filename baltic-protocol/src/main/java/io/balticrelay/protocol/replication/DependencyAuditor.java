@@ -21,18 +21,16 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.Function;
-import java.util.function.ToLongFunction;
 
 /**
  * Finds dependencies of own messages that no message will satisfy, and releases them. An earlier
  * post that was only stored is lost with its disk, while a later one in another channel is saved.
  *
  * <p>A post that was saved when it was named, or that {@link LengthPublisher} covers, is never
- * released: one of its holders will return.
+ * released: one of its holders will return. Below a floor without tombstones, a lost post and a
+ * saved one look alike; its release there only makes readers wait for that part of the feed.
  */
 final class DependencyAuditor {
   /** The limit for all channels, which one stored value and one signer's releases can hold. */
@@ -61,11 +59,11 @@ final class DependencyAuditor {
   /** The saved lengths that peers have revealed, until their channel takes them as evidence. */
   private final Map<ChannelId, Long> revealedLengths = new TreeMap<>();
 
-  /** The tags of unresolved dependencies that a log lacked before its floor rose. */
-  private final Set<Integer> absentTags = new TreeSet<>();
+  /** By alias, the published saved lengths whose messages the operator has given up. */
+  private final Map<ChannelId, Long> forgottenLengths = new TreeMap<>();
 
-  private final StoredValue storedAbsentTags;
   private final StoredValue storedRevealedLengths;
+  private final StoredValue storedForgottenLengths;
   private final RecoveredHeads recoveredHeads;
   private final LengthPublisher lengthPublisher;
 
@@ -108,14 +106,8 @@ final class DependencyAuditor {
     this.self = context.getSelf();
     this.storedValue = new StoredValue(context, "unresolved-dependencies", this::writeTo);
     storedValue.readEntries(this::readChannel);
-    this.storedRevealedLengths =
-        new StoredValue(context, "revealed-lengths", this::writeRevealedLengths);
-    storedRevealedLengths.readEntries(
-        reader -> revealedLengths.put(ChannelId.readFrom(reader), reader.readVarint()));
-    this.storedAbsentTags =
-        new StoredValue(
-            context, "absent-dependencies", writer -> absentTags.forEach(writer::writeInt));
-    storedAbsentTags.readEntries(reader -> absentTags.add(reader.readInt()));
+    this.storedRevealedLengths = loadLengths(context, "revealed-lengths", revealedLengths);
+    this.storedForgottenLengths = loadLengths(context, "forgotten-lengths", forgottenLengths);
   }
 
   /** Takes a {@code draft} of {@code channel} that was in the outbox when it was opened. */
@@ -175,7 +167,7 @@ final class DependencyAuditor {
     storedValue.flush();
   }
 
-  /** Takes own {@code posts} of {@code channel} that a peer has supplied. */
+  /** Takes own {@code posts} of {@code channel} that a peer has supplied, or a scan has read. */
   void addRecoveredDependencies(ChannelId channel, Collection<Post> posts) {
     Map<ChannelId, Channel> channelsByAlias = new HashMap<>();
     writers.forEach((id, writer) -> channelsByAlias.put(getAlias(id), writer.getChannel()));
@@ -196,7 +188,9 @@ final class DependencyAuditor {
           completeTickCounts.remove(dependency.channel());
         }
       }
-      HeaderExtension.getSavedLengths(post.header()).forEach(this::addRevealedLength);
+      Map<ChannelId, Long> savedLengths = HeaderExtension.getSavedLengths(post.header());
+      lengthPublisher.addRecoveredLengths(channel, savedLengths);
+      savedLengths.forEach(this::addRevealedLength);
     }
   }
 
@@ -306,40 +300,10 @@ final class DependencyAuditor {
     }
   }
 
-  /**
-   * Searches the log for its unresolved dependencies, before pruning or eviction hides the result
-   * below a floor. Until the feed has continued after a loss, a missing one may only be unfetched.
-   */
-  void recordAbsentDependencies(FeedWriter writer) {
-    Channel channel = writer.getChannel();
-    Map<Integer, Entry> dependencies = unresolved.get(getAlias(channel.getId()));
-    if (dependencies == null || channel.isOwnFeedIncomplete()) {
-      return;
-    }
-    releaseReplacedDrafts(writer);
-    for (Entry entry : new ArrayList<>(dependencies.values())) {
-      int tag = entry.dependency().tag();
-      if (entry.bound().firstNewSequence == 0 || absentTags.contains(tag) || writer.hasDraft(tag)) {
-        continue;
-      }
-      if (isStoredOrPruned(channel, entry.dependency())) {
-        dependencies.remove(tag);
-        storedValue.markDirty();
-      } else {
-        absentTags.add(tag);
-        storedAbsentTags.markDirty();
-      }
-    }
-    storedAbsentTags.flush();
-  }
-
   /** Releases the dependencies that the channel's own feed lacks, once that feed is complete. */
   void auditChannel(FeedWriter writer) {
     releaseReplacedDrafts(writer);
     Channel channel = writer.getChannel();
-    if (channel.hasRetentionPolicy()) {
-      recordAbsentDependencies(writer);
-    }
     Map<Integer, Entry> dependencies = unresolved.get(getAlias(channel.getId()));
     writer
         .getReleases()
@@ -368,15 +332,37 @@ final class DependencyAuditor {
     if (lacksSavedPosts(channel)) {
       return;
     }
+    Map<Long, List<Dependency>> groups = new LinkedHashMap<>();
+    for (Entry entry : dependencies.values()) {
+      if (!writer.hasDraft(entry.dependency().tag())) {
+        addRelease(channel, entry, groups);
+      }
+    }
+    groups.forEach(
+        (survivingSequence, lost) ->
+            releases.signRelease(
+                lost, survivingSequence, recoveredHeads.getHeads(channel.getId())));
+  }
+
+  /**
+   * Adds {@code entry} to the {@code groups}, by surviving sequence number. Below a floor the
+   * message may exist, anywhere from its sequence number on, so readers wait for all that part.
+   */
+  private void addRelease(Channel channel, Entry entry, Map<Long, List<Dependency>> groups) {
+    Dependency dependency = entry.dependency();
     // A message that was posted after the loss may itself wait for a released one.
-    long feedLength = channel.getFeedLength(self);
-    groupDependencies(dependencies, bound -> Math.min(feedLength, bound.getMaxSurvivingSequence()))
-        .forEach(
-            (survivingSequence, lost) -> {
-              lost.removeIf(dependency -> writer.hasDraft(dependency.tag()));
-              releases.signRelease(
-                  lost, survivingSequence, recoveredHeads.getHeads(channel.getId()));
-            });
+    long maxSequence = entry.bound().getMaxSurvivingSequence();
+    FeedFloor floor = channel.findHighestFloor(self);
+    if (floor != null && dependency.isBelow(floor)) {
+      dependency = new Dependency(dependency.channel(), floor.sequence() + 1, dependency.tag());
+      if (channel.getLog().countBranches(self) > 1) {
+        maxSequence = floor.sequence(); // The bound may be on another branch.
+      }
+    }
+    groups
+        .computeIfAbsent(
+            Math.min(channel.getFeedEnd(self), maxSequence), unused -> new ArrayList<>())
+        .add(dependency);
   }
 
   /** Returns whether only the wait for holders keeps one of {@code entries} from its release. */
@@ -389,28 +375,37 @@ final class DependencyAuditor {
             .anyMatch(dependency -> !isStoredOrPruned(writer.getChannel(), dependency));
   }
 
-  private static Map<Long, List<Dependency>> groupDependencies(
-      Map<Integer, Entry> entries, ToLongFunction<SequenceBound> getKey) {
+  private static Map<Long, List<Dependency>> groupByBound(Map<Integer, Entry> entries) {
     Map<Long, List<Dependency>> groups = new LinkedHashMap<>();
     for (Entry entry : entries.values()) {
       groups
-          .computeIfAbsent(getKey.applyAsLong(entry.bound()), unused -> new ArrayList<>())
+          .computeIfAbsent(entry.bound().firstNewSequence, unused -> new ArrayList<>())
           .add(entry.dependency());
     }
     return groups;
   }
 
   private boolean lacksSavedPosts(Channel channel) {
-    return lengthPublisher.getMaxLength(getAlias(channel.getId())) > channel.getFeedEnd(self);
+    ChannelId alias = getAlias(channel.getId());
+    return lengthPublisher.getMaxLength(alias)
+        > Math.max(channel.getFeedEnd(self), forgottenLengths.getOrDefault(alias, 0L));
+  }
+
+  /** Allows the release of the missing messages that a published length shows to be saved. */
+  void forgetSavedLength(Channel channel) {
+    if (lacksSavedPosts(channel)) {
+      ChannelId alias = getAlias(channel.getId());
+      forgottenLengths.put(alias, lengthPublisher.getMaxLength(alias));
+      storedForgottenLengths.tryWrite();
+    }
   }
 
   private boolean isStoredOrPruned(Channel channel, Dependency dependency) {
     if (dependency.isLength()) {
       return dependency.sequence() <= channel.getFeedEnd(self);
     }
-    FeedFloor floor = channel.findHighestFloor(self);
-    return (floor != null && dependency.isBelow(floor) && !absentTags.contains(dependency.tag()))
-        || channel.getLog().findMessage(self, dependency.sequence(), dependency.tag()) != null;
+    return channel.getLog().findMessage(self, dependency.sequence(), dependency.tag()) != null
+        || channel.getLog().hasPrunedOwnMessage(dependency);
   }
 
   /** Returns the key of {@link #unresolved} and of the bounds: the id in headers. */
@@ -423,15 +418,19 @@ final class DependencyAuditor {
     limitDependencies();
     storedValue.flush();
     storedRevealedLengths.flush();
-    if (absentTags.removeIf(
-        tag -> unresolved.values().stream().noneMatch(entries -> entries.containsKey(tag)))) {
-      storedAbsentTags.markDirty();
-    }
-    storedAbsentTags.flush();
+    storedForgottenLengths.flush();
   }
 
-  private void writeRevealedLengths(WireWriter writer) {
-    revealedLengths.forEach(
+  /** Fills {@code lengths} from the state, and returns the value that stores them. */
+  private static StoredValue loadLengths(
+      NodeContext context, String key, Map<ChannelId, Long> lengths) {
+    StoredValue value = new StoredValue(context, key, writer -> writeLengths(writer, lengths));
+    value.readEntries(reader -> lengths.put(ChannelId.readFrom(reader), reader.readVarint()));
+    return value;
+  }
+
+  private static void writeLengths(WireWriter writer, Map<ChannelId, Long> lengths) {
+    lengths.forEach(
         (alias, length) -> {
           alias.writeTo(writer);
           writer.writeVarint(length);
@@ -440,7 +439,7 @@ final class DependencyAuditor {
 
   private void writeTo(WireWriter writer) {
     for (Map<Integer, Entry> entries : unresolved.values()) {
-      groupDependencies(entries, bound -> bound.firstNewSequence)
+      groupByBound(entries)
           .forEach(
               (firstNewSequence, dependencies) -> {
                 writer.writeList(dependencies, Dependency::writeTo);

@@ -198,7 +198,7 @@ class PostOrderTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void neverReleasesDependencyThatWasSaved(boolean isSavedAfterItsSuccessor) {
+  void releasesNoSavedDependencyUntilItsBacklogIsForgotten(boolean isSavedAfterItsSuccessor) {
     linkToAllHolders();
     postMessage(JOBS);
     fleet.advanceTime(isSavedAfterItsSuccessor ? 0 : 1_000);
@@ -218,7 +218,9 @@ class PostOrderTest {
     fleet.advanceTime(600_000);
 
     assertThat(author.service.getChannelStatus(JOBS).isCaughtUp()).isTrue();
-    assertThat(author.service.findRelease(author.id, saved)).isEqualTo(-1);
+    // The author tracks only the dependencies that a header marks as unsaved.
+    assertThat(author.service.findRelease(author.id, saved))
+        .isEqualTo(isSavedAfterItsSuccessor ? 0 : -1);
   }
 
   @Test

@@ -270,7 +270,8 @@ class RecoveredOrderTest {
     }
     fleet.advanceTime(150_000);
 
-    assertThat(author.service.findRelease(author.id, length)).isNegative();
+    assertThat(author.service.findRelease(author.id, length))
+        .isEqualTo(isBacklogForgotten ? 0 : -1);
     assertThat(postAndGetDependencies(ChannelId.fromName("room"))).doesNotContain(length);
   }
 

@@ -27,8 +27,9 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * OFFSET  last offset, and for each offset up to it the prefix hash and the post id's low half
  * POST    a hash of the author, the post id and the content; of the author alone for a lost message
+ * TAG     the tag of an own post, and its sequence number
  * KEY     the hash of an own post's idempotency key
- * KEYED   the id of an own post with such a key
+ * KEYED   the id of an own post; earlier builds wrote it only for a post with such a key
  * OWN     the hash of POST again, for an own post; that of a lost one also for a missing run
  * LENGTH  the highest own sequence number that may have no row, subtracted from Long.MAX_VALUE
  * DAMAGED the post id's low half and the prefix hash's term of a message that was unreadable
@@ -55,6 +56,7 @@ public final class Tombstones {
   private static final long LOST_CONTENT_HASH = 0;
   private static final int KEY_LENGTH = 2;
   private static final int MAX_ROW_OFFSET_COUNT = 128;
+  private static final long TAG = 7;
 
   /** Bounds the heap of one pruning. */
   private static final int MAX_BUFFERED_ROW_COUNT = 65_536;
@@ -261,6 +263,16 @@ public final class Tombstones {
     return containsRow(KEY, keyHash) && !containsRow(KEYED, postId);
   }
 
+  public boolean containsOwnId(long postId) throws IOException {
+    return containsRow(KEYED, postId);
+  }
+
+  /** Returns the sequence number of the own post with {@code tag}, or 0. */
+  public long findOwnSequence(int tag) throws IOException {
+    long[] row = findRow(run -> run.findRow(new long[] {TAG, Integer.toUnsignedLong(tag)}));
+    return row == null ? 0 : row[KEY_LENGTH];
+  }
+
   private boolean containsRow(long... key) throws IOException {
     return findRow(run -> run.findRow(key)) != null;
   }
@@ -355,6 +367,8 @@ public final class Tombstones {
         if (extent.getAuthor() == context.self().value()) {
           rows.add(new long[] {OWN, rows.get(rows.size() - 1)[1]});
           if (message != null) {
+            rows.add(
+                new long[] {TAG, Integer.toUnsignedLong(message.getPost().getTag()), sequence});
             addKeyRows(message.getPost(), rows);
           } else {
             rows.add(createLengthRow(sequence));
@@ -410,8 +424,8 @@ public final class Tombstones {
     long keyHash = post.header() == null ? post.id() : HeaderExtension.getKeyHash(post.header());
     if (keyHash != 0) {
       rows.add(new long[] {KEY, keyHash});
-      rows.add(new long[] {KEYED, post.id()});
     }
+    rows.add(new long[] {KEYED, post.id()});
   }
 
   private static void moveOffsetRow(List<Long> words, long lastOffset, List<long[]> rows) {

@@ -339,6 +339,28 @@ public final class DiskChannelLog implements ChannelLog, Syncable, Closeable {
         context.self(), (feed, records) -> new FeedMatcher(feed, records).findPost(postId));
   }
 
+  @Override
+  public boolean hasPrunedOwnId(long postId) {
+    return Boolean.TRUE.equals(
+        readFeed(context.self(), (feed, records) -> log.getTombstones().containsOwnId(postId)));
+  }
+
+  @Override
+  public boolean hasPrunedOwnPost(Post post) {
+    MemberId self = context.self();
+    return Boolean.TRUE.equals(
+        readFeed(self, (feed, records) -> log.getTombstones().containsPost(self, post)));
+  }
+
+  @Override
+  public boolean hasPrunedOwnMessage(Dependency named) {
+    return Boolean.TRUE.equals(
+        tryReadFeed(
+            context.self(),
+            (feed, records) ->
+                log.getTombstones().findOwnSequence(named.tag()) >= Math.max(1, named.sequence())));
+  }
+
   /** Returns the sequence number of {@link #findOwnPost}, or 0. It reads no record. */
   public long findOwnPostSequence(long postId) {
     return Objects.requireNonNull(

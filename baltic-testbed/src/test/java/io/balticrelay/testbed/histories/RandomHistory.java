@@ -65,6 +65,7 @@ final class RandomHistory {
       for (int round = 1; round <= ROUND_COUNT; round++) {
         history.runRound(round == ROUND_COUNT);
       }
+      OwnPostCheck.checkDevices(world);
     } catch (RuntimeException e) {
       world.reportException(e);
     } finally {

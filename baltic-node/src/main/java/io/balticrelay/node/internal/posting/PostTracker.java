@@ -32,7 +32,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
@@ -527,7 +526,7 @@ public final class PostTracker {
     /** Returns false if the outbox has refused the post. Its callback then follows. */
     private boolean storePost(int index, ProtocolCalls.Promise<Void> promise) {
       postIds[index] = resolvePostId(channelName, channel, requests.get(index));
-      messaging.postMessage(
+      return messaging.postMessage(
           channel,
           privateChannels.sealDraft(channelName, requests.get(index).createPost(postIds[index])),
           failure -> {
@@ -539,10 +538,6 @@ public final class PostTracker {
               promise.setResult(null);
             }
           });
-      // The repeat of a recovered message that is saved gets no draft.
-      return store.getOutbox().containsPost(channel, postIds[index])
-          || !Objects.requireNonNullElse(messaging.getHolders(channel, postIds[index]), List.of())
-              .isEmpty();
     }
   }
 }
