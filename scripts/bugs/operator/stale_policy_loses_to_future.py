@@ -45,7 +45,8 @@ def run_stale_policy_loses_to_future(lab: Lab) -> str:
     wait_until_connected(site)
     wait_until_current(site[0], CHANNEL)
     result = run_cli(site[0], *authority_arguments, "--days", "0")
-    if result.returncode != 0:
+    # The site may have too few holders for exit code 0. A policy that has spread must still win.
+    if result.returncode != 0 and "still deletes by the earlier period" not in result.stderr:
         return f"the second command exited with code {result.returncode}"
     wait_for_condition(lambda: get_floor(site[1])["retentionVersion"], "the second policy has not spread")
     time.sleep(PRUNER_DELAY_S)
@@ -62,7 +63,7 @@ def run_stale_policy_loses_to_future(lab: Lab) -> str:
     time.sleep(PRUNER_DELAY_S + 5)
     held_counts = [len(try_read_texts(node)) for node in lab.nodes]
     summary = (
-        f"3 days after {result.stdout.strip()!r} with exit code 0, the followers have"
+        f"3 days after {result.stdout.strip()!r} with exit code {result.returncode}, the followers have"
         f" retentionDays={[get_floor(node)['retentionDays'] for node in lab.nodes]} and {held_counts} of {len(texts)} saved messages"
     )
     require_promise(all(count == len(texts) for count in held_counts), summary)

@@ -290,7 +290,7 @@ public abstract class BalticNode implements AutoCloseable {
 
   /**
    * Returns whether another carrier of a followed channel confirms, within 10 s, that it has the
-   * retention policy that this device has.
+   * retention policy that this device has. After an extension, use {@link #awaitChangesSaved}.
    */
   public abstract CompletableFuture<Boolean> confirmRetention(String channel);
 
@@ -322,7 +322,8 @@ public abstract class BalticNode implements AutoCloseable {
 
   /**
    * Waits until three other members have synced the roster changes, grants, appointments and
-   * retention policies that this device has made or applied in {@code channel}.
+   * retention policies that this device has made or applied in {@code channel}. A policy counts
+   * only at members that hold the channel's log.
    *
    * @return false at the timeout, or once the node is offline. The node keeps trying, also after a
    *     restart.

@@ -93,7 +93,7 @@ class HistoryFloorTest {
 
       BalticNode restarted = deployment.startNode(deployment.createBuilder("node"));
       assertThat(awaitResult(restarted.getHistoryFloor(CHANNEL)))
-          .isEqualTo(new HistoryFloor(0, 0, 30, 7));
+          .isEqualTo(new HistoryFloor(0, 0, 30, 7, Map.of()));
     }
   }
 

@@ -25,6 +25,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Properties;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -109,7 +110,7 @@ class ReleasedFeaturesTest {
     BalticNode node = startOfflineNode();
 
     assertThat(awaitResult(node.getHistoryFloor(PRUNED_CHANNEL)))
-        .isEqualTo(new HistoryFloor(3, 0, 3_000, 1));
+        .isEqualTo(new HistoryFloor(3, 0, 3_000, 1, Map.of()));
     assertRefused(
         node.subscribe(PRUNED_CHANNEL, Cursor.parse(expected.getProperty("prunedCursor")))
             .readAvailable(),

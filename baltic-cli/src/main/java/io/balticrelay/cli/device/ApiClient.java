@@ -106,11 +106,15 @@ final class ApiClient {
     return sendWithTimeout("POST", path, timeoutSeconds);
   }
 
-  JsonNode sendWithTimeout(String method, String path, int timeoutSeconds) throws IOException {
+  static void checkTimeout(int timeoutSeconds) {
     if (timeoutSeconds < 0 || timeoutSeconds > 3_600) {
       throw new IllegalArgumentException(
           "--timeout-s must be from 0 to 3600, got " + timeoutSeconds);
     }
+  }
+
+  JsonNode sendWithTimeout(String method, String path, int timeoutSeconds) throws IOException {
+    checkTimeout(timeoutSeconds);
     HttpURLConnection request =
         createRequest(method, path + "?timeout_ms=" + timeoutSeconds * 1_000);
     request.setReadTimeout(RESPONSE_TIMEOUT_MILLIS + timeoutSeconds * 1_000);

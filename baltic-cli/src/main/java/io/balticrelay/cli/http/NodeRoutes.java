@@ -139,7 +139,7 @@ final class NodeRoutes {
     exchange.sendEmptyWhenComplete(node.followChannel(pathParameters.get(0), options));
   }
 
-  private static Duration getTimeout(Exchange exchange) {
+  static Duration getTimeout(Exchange exchange) {
     return Duration.ofMillis(
         exchange.getLongParameter("timeout_ms", DEFAULT_TIMEOUT_MILLIS, MAX_TIMEOUT_MILLIS));
   }

@@ -2,6 +2,7 @@ package io.balticrelay.cli.http;
 
 import io.balticrelay.node.BalticNode;
 import io.balticrelay.node.HistoryFloor;
+import java.util.LinkedHashMap;
 import java.util.Map;
 
 /** The routes that describe and set where a channel's history starts. */
@@ -25,13 +26,32 @@ final class RetentionRoutes {
         "/v1/channels/{channel}/retention/confirmation",
         (exchange, path) ->
             NodeRoutes.sendConfirmation(exchange, node.confirmRetention(path.get(0))));
+    router.addRoute(
+        "GET",
+        "/v1/channels/{channel}/retention/saved?timeout_ms",
+        (exchange, path) ->
+            exchange.sendJsonWhenComplete(
+                node.awaitChangesSaved(path.get(0), NodeRoutes.getTimeout(exchange))
+                    .thenApply(isSaved -> Map.of("saved", isSaved))));
   }
 
   private static Map<String, Object> describeFloor(HistoryFloor floor) {
     return Json.createObject(
-        "floorOffset", floor.floorOffset(),
-        "since", floor.sinceMillis(),
-        "retentionDays", floor.retentionDays(),
-        "retentionVersion", floor.retentionVersion());
+        "floorOffset",
+        floor.floorOffset(),
+        "since",
+        floor.sinceMillis(),
+        "retentionDays",
+        floor.retentionDays(),
+        "retentionVersion",
+        floor.retentionVersion(),
+        "recordedPolicies",
+        describePolicies(floor));
+  }
+
+  private static Map<String, Integer> describePolicies(HistoryFloor floor) {
+    Map<String, Integer> policies = new LinkedHashMap<>();
+    floor.recordedPolicies().forEach((version, days) -> policies.put(version.toString(), days));
+    return policies;
   }
 }

@@ -140,6 +140,21 @@ public final class Authority {
   }
 
   /**
+   * Returns the days of the retention policies that this authority's directory has recorded, by
+   * version.
+   */
+  public Map<Long, Integer> readPolicies(ChannelId channel) {
+    return versions == null ? Map.of() : versions.readPolicies(channel);
+  }
+
+  /** Replaces the result of {@link #readPolicies}, unless the directory is absent or read-only. */
+  public void writePolicies(ChannelId channel, Map<Long, Integer> policies) {
+    if (versions != null) {
+      versions.writePolicies(channel, policies);
+    }
+  }
+
+  /**
    * Records that attestations for {@code revocation} are about to be signed, or throws if the write
    * fails. Returns false if the roster has an earlier attestation or revocation of that device.
    */

@@ -9,6 +9,7 @@ import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.membership.Membership;
 import io.balticrelay.protocol.messaging.Messaging;
 import io.balticrelay.protocol.replication.CopyProbe;
+import io.balticrelay.protocol.retention.PolicyRecord;
 import io.balticrelay.protocol.retention.RetentionPolicy;
 import io.balticrelay.store.ChannelReader;
 import io.balticrelay.store.DiskUsage;
@@ -19,6 +20,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -147,10 +149,14 @@ final class StatusReader {
     String name = engine.followedChannels.resolveFollowedName(channelName);
     ChannelId channel = ChannelId.fromName(name);
     RetentionPolicy policy = RetentionPolicy.findPolicy(messaging.getStatements(channel));
+    Map<Long, Integer> recordedPolicies = new TreeMap<>();
+    PolicyRecord.listRecords(messaging.getStatements(channel))
+        .forEach(each -> recordedPolicies.put(each.policy().version(), each.policy().dayCount()));
     return new HistoryFloor(
         engine.store.getReader(channel).getFloorOffset(),
         engine.followedChannels.getSinceMillis(name),
         policy == null ? 0 : policy.dayCount(),
-        policy == null ? 0 : policy.version());
+        policy == null ? 0 : policy.version(),
+        Collections.unmodifiableMap(recordedPolicies));
   }
 }

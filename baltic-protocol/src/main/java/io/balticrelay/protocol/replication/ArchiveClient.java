@@ -119,7 +119,7 @@ final class ArchiveClient {
    * the only member that can grant a key. A replica knows a private channel only by its statements.
    */
   private void onStatement(Statement statement) {
-    boolean isPolicy = RetentionPolicy.fromStatement(statement) != null;
+    boolean isPolicy = RetentionPolicy.isRetentionStatement(statement);
     if (isPolicy || context.getPrivacyPolicy().isPrivate(channel.getId())) {
       lingerEndMillis = context.getTimeMillis() + STATEMENT_LINGER_MILLIS;
       revisitLinkedArchives();

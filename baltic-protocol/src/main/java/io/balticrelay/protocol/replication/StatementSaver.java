@@ -25,9 +25,14 @@ import java.util.Set;
  *
  * <p>The stored record has the hash of the signed statements that are saved, and their holders. So
  * a crash or the loss of the record only repeats the requests.
+ *
+ * <p>An applied retention policy counts only at members that hold the log: any other holder may
+ * still delete by an earlier period.
  */
 public final class StatementSaver {
   private static final String STATE_KEY = "saved-statements";
+  private static final byte APPLIED_STATEMENT_MARK = 0;
+  private static final byte APPLIED_POLICY_MARK = 1;
   private static final Backoff RETRY_BACKOFF = new Backoff(1_000, 30_000);
 
   private final Channel channel;
@@ -39,6 +44,11 @@ public final class StatementSaver {
 
   /** The time since which own statements have been unsaved, or -1. */
   private long startMillis = -1;
+
+  private boolean hasUnsavedPolicy;
+
+  /** The log's message count at the start of the round. */
+  private long startMessageCount;
 
   /**
    * The unanswered requests to one peer. An acknowledgement does not name its request, so it covers
@@ -72,6 +82,7 @@ public final class StatementSaver {
     if (bytes == null) {
       return computeOwnHash() == 0;
     } else if (bytes.length != Long.BYTES * (1 + Publisher.HOLDER_COUNT)) {
+      hasUnsavedPolicy = bytes.length == 1 && bytes[0] == APPLIED_POLICY_MARK;
       return false;
     }
     ByteBuffer record = ByteBuffer.wrap(bytes);
@@ -100,13 +111,21 @@ public final class StatementSaver {
 
   /** Saves a statement of the authority that the application has just added. */
   public void saveAppliedStatement() {
-    context.getPendingStateWrites().submitUpdate(channel.getId(), STATE_KEY, new byte[] {0});
+    byte mark = hasUnsavedPolicy ? APPLIED_POLICY_MARK : APPLIED_STATEMENT_MARK;
+    context.getPendingStateWrites().submitUpdate(channel.getId(), STATE_KEY, new byte[] {mark});
     startRound();
+  }
+
+  /** Like {@link #saveAppliedStatement}, for a retention policy. */
+  public void saveAppliedPolicy() {
+    hasUnsavedPolicy = true;
+    saveAppliedStatement();
   }
 
   /** Requires three new acknowledgements, which also cover the own {@link SavedLengths}. */
   public void startRound() {
     startMillis = startMillis < 0 ? context.getTimeMillis() : startMillis;
+    startMessageCount = channel.getLog().getMessageCount();
     holders.clear();
     for (Requests requests : requestsByPeer.values()) {
       requests.outdatedCount += requests.currentCount;
@@ -136,13 +155,14 @@ public final class StatementSaver {
     } else if (listRequiredStatements().isEmpty()) {
       // Damage has removed the applied statement.
       startMillis = -1;
+      hasUnsavedPolicy = false;
       context.getPendingStateWrites().submitUpdate(channel.getId(), STATE_KEY, null);
     }
     channel.getPeers().forEach(this::sendRequestIfDue);
   }
 
   void sendRequestIfDue(ChannelPeer peer) {
-    if (startMillis < 0 || peer.getStatus() == null || peer.isLimited()) {
+    if (startMillis < 0 || peer.getStatus() == null || peer.isLimited() || !hasRequiredLog(peer)) {
       return;
     }
     Requests requests = requestsByPeer.computeIfAbsent(peer, unused -> new Requests());
@@ -171,7 +191,7 @@ public final class StatementSaver {
     for (Statement statement : statements.getItems(0, -1)) {
       if (fingerprints.size() < ReplicateRequest.MAX_STATEMENT_COUNT
           && (statement.isPrivate()
-              || RetentionPolicy.fromStatement(statement) != null
+              || RetentionPolicy.isRetentionStatement(statement)
               || isOwnLength(statement))) {
         fingerprints.add(statement.computeFingerprint());
       }
@@ -203,16 +223,30 @@ public final class StatementSaver {
     } else if (requests.currentCount > 0) {
       requests.currentCount--;
       // During a handover, the acknowledgement may answer an earlier request of CopyTracker.
-      if (startMillis >= 0 && (!channel.isHandingOver() || hasSameStatements(peer))) {
+      if (startMillis >= 0
+          && (!channel.isHandingOver() || hasSameStatements(peer))
+          && hasRequiredLog(peer)) {
         addHolder(peer.getId());
       }
     }
+  }
+
+  /** Peers prune at different times, so their counts differ. In a busy channel the vectors do. */
+  private boolean hasRequiredLog(ChannelPeer peer) {
+    StatusFrame status = peer.getStatus();
+    return !hasUnsavedPolicy
+        || (status != null
+            && peer.isHolder()
+            && peer.isCaughtUp()
+            && (status.messageCount() >= startMessageCount
+                || status.vectorHash() == channel.getLog().getVectorHash()));
   }
 
   private void addHolder(MemberId holder) {
     holders.add(holder);
     if (holders.size() == Publisher.HOLDER_COUNT) {
       startMillis = -1;
+      hasUnsavedPolicy = false;
       ByteBuffer record = ByteBuffer.allocate(Long.BYTES * (1 + Publisher.HOLDER_COUNT));
       record.putLong(computeOwnHash());
       holders.forEach(member -> record.putLong(member.value()));

@@ -123,7 +123,7 @@ public final class LogPruner {
 
   /** Makes a run due if {@code statement} is a new policy. */
   public void onStatement(Statement statement) {
-    if (RetentionPolicy.fromStatement(statement) != null) {
+    if (RetentionPolicy.isRetentionStatement(statement)) {
       requestRun();
     }
   }

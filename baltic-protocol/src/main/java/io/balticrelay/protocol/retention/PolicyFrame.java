@@ -18,29 +18,37 @@ import org.jspecify.annotations.Nullable;
  * @param attachmentSize with {@code attachmentHash}, the attachment that a request of release 0.2.0
  *     names and expects in the answer
  * @param knownVersion in a request, the version of the sender's policy, or 0
+ * @param longerRecord in an answer, the {@link PolicyRecord} whose period overrides {@code policy}
  */
 public record PolicyFrame(
     ChannelId channel,
     long attachmentSize,
     Hash attachmentHash,
     long knownVersion,
-    @Nullable Statement policy)
+    @Nullable Statement policy,
+    @Nullable Statement longerRecord)
     implements Frame {
   static PolicyFrame createRequest(ChannelId channel, long knownVersion) {
-    return new PolicyFrame(channel, 0, Hash.ZERO, knownVersion, null);
+    return new PolicyFrame(channel, 0, Hash.ZERO, knownVersion, null, null);
   }
 
-  PolicyFrame createAnswer(Statement answeredPolicy) {
-    return new PolicyFrame(channel, attachmentSize, attachmentHash, 0, answeredPolicy);
+  PolicyFrame createAnswer(Statement answeredPolicy, @Nullable Statement answeredRecord) {
+    return new PolicyFrame(
+        channel, attachmentSize, attachmentHash, 0, answeredPolicy, answeredRecord);
   }
 
   public static PolicyFrame readFrom(WireReader reader) {
+    ChannelId channel = ChannelId.readFrom(reader);
+    long attachmentSize = reader.readVarint();
+    Hash attachmentHash = Hash.readFrom(reader);
+    RetentionSchema.PolicyQuery query = reader.readProto(RetentionSchema.PolicyQuery.parser());
     return new PolicyFrame(
-        ChannelId.readFrom(reader),
-        reader.readVarint(),
-        Hash.readFrom(reader),
-        reader.readProto(RetentionSchema.PolicyQuery.parser()).getKnownVersion(),
-        reader.readOptional(Statement::readFrom));
+        channel,
+        attachmentSize,
+        attachmentHash,
+        query.getKnownVersion(),
+        reader.readOptional(Statement::readFrom),
+        PolicyRecord.decodeStatement(query.getLongerRecord()));
   }
 
   @Override
@@ -59,7 +67,10 @@ public record PolicyFrame(
     writer.writeVarint(attachmentSize);
     attachmentHash.writeTo(writer);
     writer.writeProto(
-        RetentionSchema.PolicyQuery.newBuilder().setKnownVersion(knownVersion).build());
+        RetentionSchema.PolicyQuery.newBuilder()
+            .setKnownVersion(knownVersion)
+            .setLongerRecord(PolicyRecord.encodeStatement(longerRecord))
+            .build());
     writer.writeOptional(policy, Statement::writeTo);
   }
 }

@@ -3,6 +3,7 @@ package io.balticrelay.protocol.retention;
 import io.balticrelay.protocol.channel.Link;
 import io.balticrelay.protocol.channel.NodeContext;
 import io.balticrelay.protocol.channel.Statement;
+import io.balticrelay.protocol.channel.StatementSet;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
 import java.nio.ByteBuffer;
@@ -14,6 +15,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
@@ -76,6 +78,9 @@ final class PolicyLookup {
 
     /** The latest policy of the log or of an answer. */
     @Nullable RetentionPolicy policy;
+
+    /** The verified records of the answers. */
+    final List<PolicyRecord> records = new ArrayList<>(0);
 
     /** Null until a directory has named all online archives. */
     @Nullable Set<MemberId> archives;
@@ -250,6 +255,7 @@ final class PolicyLookup {
   private void finishLookup(ChannelId channel, Lookup lookup) {
     RetentionPolicy policy = host.hasLog(channel) ? findStoredPolicy(channel) : lookup.policy;
     if (policy != null && policy.version() >= getHighestVersion(channel)) {
+      policy = host.hasLog(channel) ? policy : PolicyRecord.resolvePolicy(policy, lookup.records);
       for (Request request : lookup.requests.values()) {
         request.callback().accept(policy.getPeriodMillis());
       }
@@ -262,7 +268,13 @@ final class PolicyLookup {
     if (policy == null) {
       context.tryStoreOperation(() -> answerRequest(link, frame));
     } else if (lookup != null) {
-      context.tryStoreOperation(() -> addPolicy(link, frame.channel(), lookup, policy));
+      context.tryStoreOperation(
+          () -> {
+            addRecord(link, frame.channel(), lookup, PolicyRecord.fromPolicy(policy));
+            addRecord(
+                link, frame.channel(), lookup, PolicyRecord.fromStatement(frame.longerRecord()));
+            addPolicy(link, frame.channel(), lookup, policy);
+          });
     }
   }
 
@@ -272,13 +284,36 @@ final class PolicyLookup {
    */
   private void answerRequest(Link link, PolicyFrame request) {
     ChannelId channel = request.channel();
-    Statement policy =
-        host.hasLog(channel) ? RetentionPolicy.findStatement(host.getStatements(channel)) : null;
+    if (!host.hasLog(channel)) {
+      return;
+    }
+    StatementSet statements = host.getStatements(channel);
+    Statement policy = RetentionPolicy.findStatement(statements);
     if (policy != null
         && !link.isLiveLaneFull()
         && (request.knownVersion() > 0
             || (isDiscovered(channel) && !host.hasUncomparedPeer(channel)))) {
-      link.sendFrame(request.createAnswer(policy));
+      PolicyRecord longer =
+          PolicyRecord.findLongerRecord(
+              Objects.requireNonNull(RetentionPolicy.fromStatement(policy)),
+              PolicyRecord.listRecords(statements));
+      link.sendFrame(request.createAnswer(policy, longer == null ? null : longer.statement()));
+    }
+  }
+
+  private void addRecord(
+      Link link, ChannelId channel, Lookup lookup, @Nullable PolicyRecord added) {
+    if (added == null || lookup.records.contains(added)) {
+      return;
+    } else if (!added.statement().isAuthentic(channel, context.getAuthenticator())) {
+      context.rejectPeer(link, "a forged record of a retention policy");
+      return;
+    }
+    lookup.records.add(added);
+    if (host.hasLog(channel)
+        && host.getStatements(channel).keepStatement(added.statement())
+            == StatementSet.AddResult.ADDED) {
+      context.requestSync();
     }
   }
 

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * How long each member holds a channel's messages. Only the deployment's authority signs it.
  *
- * @param version a policy replaces those with lower versions
+ * @param version a policy replaces those with lower versions, except as {@link PolicyRecord} says
  * @param dayCount 0 for no limit
  */
 public record RetentionPolicy(long version, int dayCount) {
@@ -32,10 +32,18 @@ public record RetentionPolicy(long version, int dayCount) {
     }
   }
 
-  /** Returns the policy in {@code statements}, or null. */
+  /** Returns the latest version in {@code statements} with the period that applies, or null. */
   public static @Nullable RetentionPolicy findPolicy(StatementSet statements) {
     Statement statement = findStatement(statements);
-    return statement == null ? null : fromStatement(statement);
+    RetentionPolicy latest = statement == null ? null : fromStatement(statement);
+    return latest == null
+        ? null
+        : PolicyRecord.resolvePolicy(latest, PolicyRecord.listRecords(statements));
+  }
+
+  /** Returns whether {@code statement} is a policy or a {@link PolicyRecord}. */
+  public static boolean isRetentionStatement(Statement statement) {
+    return fromStatement(statement) != null || PolicyRecord.fromStatement(statement) != null;
   }
 
   /** Returns the statement of the policy in {@code statements}, or null. */
@@ -86,10 +94,23 @@ public record RetentionPolicy(long version, int dayCount) {
 
   /** Takes the function with which the {@code authority} signs a statement's subject. */
   public Statement signStatement(ChannelId channel, Function<byte[], byte[]> authority) {
+    return signStatement(channel, ByteString.EMPTY, authority);
+  }
+
+  Statement signStatement(
+      ChannelId channel, ByteString policyRecord, Function<byte[], byte[]> authority) {
     ByteString body =
-        RetentionSchema.Policy.newBuilder().setDayCount(dayCount).build().toByteString();
+        RetentionSchema.Policy.newBuilder()
+            .setDayCount(dayCount)
+            .setPolicyRecord(policyRecord)
+            .build()
+            .toByteString();
     byte[] signature = authority.apply(Statement.encodeSubject(channel, KIND, 0, version, body));
     return new Statement(KIND, 0, version, body, null, ByteString.copyFrom(signature));
+  }
+
+  boolean isLongerThan(RetentionPolicy other) {
+    return other.dayCount > 0 && (dayCount == 0 || dayCount > other.dayCount);
   }
 
   public long getPeriodMillis() {

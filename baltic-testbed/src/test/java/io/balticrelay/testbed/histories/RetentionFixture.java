@@ -1,6 +1,9 @@
 package io.balticrelay.testbed.histories;
 
 import io.balticrelay.node.RetentionPolicies;
+import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.replication.RecruitFrame;
+import io.balticrelay.protocol.wire.Frame;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -18,6 +21,14 @@ abstract class RetentionFixture extends AttachmentFixture {
 
   List<Device> getDevices(int... indexes) {
     return Arrays.stream(indexes).mapToObj(world.devices::get).toList();
+  }
+
+  /** A replica would carry the channel, and pass the policies on. */
+  void refuseRecruitments() {
+    Frame ignored = new RecruitFrame(ChannelId.fromName("other"), 0, RecruitFrame.Kind.REFUSAL);
+    for (Device device : world.devices) {
+      world.frameRewriters.put(device, frame -> frame instanceof RecruitFrame ? ignored : frame);
+    }
   }
 
   void followChannel(List<Device> devices) {

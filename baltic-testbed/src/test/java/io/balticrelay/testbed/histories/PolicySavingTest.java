@@ -1,0 +1,64 @@
+package io.balticrelay.testbed.histories;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.balticrelay.node.ChannelOptions;
+import io.balticrelay.protocol.channel.FetchPriority;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** An extension is saved only by three other members that hold the log. */
+class PolicySavingTest extends RetentionFixture {
+  private static final String TEXT = "saved-post";
+
+  private List<Device> holders;
+
+  @BeforeEach
+  void saveUnderShortPeriod() throws IOException {
+    startDevices(7);
+    holders = getDevices(4, 5, 6);
+    refuseRecruitments();
+    followChannel(holders);
+    savePost(TEXT);
+    setRetention(author, 1);
+    holders.forEach(Device::closeProcess);
+    getDevices(0, 1, 3).forEach(device -> setPriority(device, FetchPriority.PAUSED));
+    world.runFor(10_000);
+  }
+
+  private void setPriority(Device device, FetchPriority priority) {
+    world.awaitResult(
+        device.getNode().followChannel(CHANNEL, ChannelOptions.DEFAULT.withPriority(priority)));
+  }
+
+  private boolean awaitPolicySaved() {
+    return awaitLongCall(author.getNode().awaitChangesSaved(CHANNEL, TIMEOUT));
+  }
+
+  @Test
+  void pausedFollowersSaveNoExtensionUntilTheyHoldTheLog() {
+    setRetention(author, 30);
+    assertThat(getDevices(0, 1, 3)).noneMatch(device -> hasText(device, TEXT));
+    assertThat(awaitPolicySaved()).isFalse();
+
+    getDevices(0, 1, 3).forEach(device -> setPriority(device, FetchPriority.NORMAL));
+
+    assertThat(awaitPolicySaved()).isTrue();
+    assertThat(getDevices(0, 1, 3)).allMatch(device -> hasText(device, TEXT));
+  }
+
+  @Test
+  void restartedNodeStillWaitsForHolders() {
+    setRetention(author, 0);
+    author.closeProcess();
+    author.bringOnline();
+    world.runFor(10_000);
+    assertThat(awaitPolicySaved()).isFalse();
+
+    holders.forEach(Device::bringOnline);
+
+    assertThat(awaitPolicySaved()).isTrue();
+  }
+}
