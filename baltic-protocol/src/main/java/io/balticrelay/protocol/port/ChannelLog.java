@@ -316,6 +316,11 @@ public interface ChannelLog {
   /** Returns the number of messages and gaps that the log has given to the application. */
   long getLastOffset();
 
+  /** Returns an upper bound on the {@link #getAppendPosition} of all deleted messages. */
+  default long getFloorPosition() {
+    return getAppendPosition();
+  }
+
   /** Returns a value that grows with each append, across restarts and pruning. */
   long getAppendPosition();
 

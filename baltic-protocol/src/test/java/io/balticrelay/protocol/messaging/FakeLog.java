@@ -84,6 +84,7 @@ final class FakeLog implements ChannelLog {
   private byte[] retentionProof = {};
   private MessageHeader newestHeader;
   private long payloadBytes;
+  private long floorPosition;
 
   private static final class Message {
     FeedPosition position;
@@ -514,6 +515,11 @@ final class FakeLog implements ChannelLog {
   }
 
   @Override
+  public long getFloorPosition() {
+    return floorPosition;
+  }
+
+  @Override
   public long getAppendPosition() {
     return ranges.size();
   }
@@ -534,6 +540,7 @@ final class FakeLog implements ChannelLog {
         messages.remove(message.position);
         payloadBytes -= message.post.payload().remaining();
         prunedPositions.add(message.position);
+        floorPosition = Math.max(floorPosition, message.rangeIndex + 1L);
         floors.remove(message.previous);
         floors.put(message.position, toFloor(message).withReason(FeedFloor.Reason.PRUNED));
         updateHeads(message.position.author(), list -> list.remove(message.position));

@@ -9,7 +9,6 @@ import io.balticrelay.protocol.channel.SyncState;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.DeviceClass;
 import io.balticrelay.protocol.message.VerifiedRange;
-import io.balticrelay.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -62,7 +61,6 @@ class RetainedCopyTest extends RetentionFleet {
   }
 
   @Test
-  @ExpectedFailure("a recruit that has taken the peers' floor refuses without fetching the branch")
   void recruitWithThePeersFloorFetchesTheMessagesBelowIt() {
     assertSupersededBranchIsCopied(true);
   }
@@ -82,7 +80,6 @@ class RetainedCopyTest extends RetentionFleet {
   }
 
   @Test
-  @ExpectedFailure("no comparison offers a branch below a floor from peers")
   void newFollowerGetsMessagesBelowAFloorThatTheirHolderHasTakenFromPeers() {
     FakeDevice holder = createSupersededBranch();
 

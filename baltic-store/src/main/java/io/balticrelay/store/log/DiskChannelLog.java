@@ -570,6 +570,7 @@ public final class DiskChannelLog implements ChannelLog, Syncable, Closeable {
   }
 
   /** Returns the position of the first record that is not pruned. Thread-safe. */
+  @Override
   public long getFloorPosition() {
     return log.getIndex().getView().getFloor().position();
   }

@@ -12,7 +12,7 @@ class RetirementHistoryTest extends RetentionFixture {
   private final ModelChannel channel = new ModelChannel(CHANNEL, null);
 
   @Test
-  void retirementLosesNoPostBelowAFloorFromPeers() throws IOException {
+  void retirementCopiesPostsBelowAFloorFromPeers() throws IOException {
     startDevices(8);
     world.channels.add(channel);
     List<Device> followers = getDevices(0, 1, 2, 3);
@@ -35,9 +35,10 @@ class RetirementHistoryTest extends RetentionFixture {
     world.devices.forEach(Device::bringOnline);
     world.runFor(PRUNING_MILLIS);
 
-    new RetirementSteps(world).retireDevice(holder);
+    boolean isRetired = new RetirementSteps(world).retireDevice(holder);
 
     assertThat(world.violations).isEmpty();
+    assertThat(isRetired).isTrue();
   }
 
   private ModelPost submitPost() {
