@@ -17,6 +17,7 @@ Each receipt starts a whole retention period. The same 200 seeds then passed. On
 | How is a loss recorded? | Each device removes the member from its copy, at the same version. | A new version: two concurrent removals would each restore the other member. |
 | Who replaces? | The author at once; each holder after 10 s and 30 s for each lower id. Before its turn it visits the channel's holders for a newer list. | Only the lowest holder: it may be offline for weeks, or run 0.2.0. |
 | Whose list counts? | That of a member of the stored list, or of the member that got the last receipt. | Anyone's: one faulty member could name false holders to the author. Signed lists: three credentials and signatures in each record. |
+| What does the author do with a later list from anyone else? | It removes the holders that the list omits, and collects receipts for them. Its next version supersedes that list, by at most 1,024 placements. | Ignoring it, which was built first: `operator/absent_author_ignores_successors`. Asking the named holders first: a faulty member would choose itself, and its next list would count. Keeping `saved` meanwhile: the receipts may never come. Adopting any version: the highest one would block all later lists. |
 | Where is it stored? | One state value for each attachment, as the author had. | One for each distinct list: smaller, but each change rewrites a set of ids. |
 | What distinguishes an expiry from a loss? | A tombstone of 8 bytes, for three periods. | One flag for each channel, which was built first: a holder restored from a backup then never reported a loss there (`holderThatIsRestoredAfterAnExpiryPinsALaterAttachmentAgain`). |
 | What does the status show? | `?` for any own or pinned file. | A linked holder's confirmation: holders are rarely linked. |

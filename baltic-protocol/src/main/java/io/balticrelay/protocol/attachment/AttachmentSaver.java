@@ -8,9 +8,11 @@ import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.link.Backoff;
 import io.balticrelay.protocol.message.SetSummary;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +56,9 @@ final class AttachmentSaver implements HolderExchange.Host {
 
   /** The attachments that three members have confirmed since this device began to retire. */
   private final Set<AttachmentId> handedOverIds = new HashSet<>();
+
+  /** The highest version from outside each own list, until its placement ends. */
+  private final Map<AttachmentId, Long> unverifiedVersionsById = new HashMap<>();
 
   private final Timer timer;
   private @Nullable SetSummary checkedRevocations;
@@ -124,6 +129,12 @@ final class AttachmentSaver implements HolderExchange.Host {
     checkAttachment(id);
   }
 
+  @Override
+  public void onListOutdated(AttachmentId id, long version) {
+    unverifiedVersionsById.merge(id, version, Math::max);
+    onMemberLost(id);
+  }
+
   /** Starts what a new revocation or the retirement requires. Cheap if neither has changed. */
   void checkHolders() {
     SetSummary revocations = context.getOverlay().getDescriptor().revocations();
@@ -151,6 +162,7 @@ final class AttachmentSaver implements HolderExchange.Host {
     if (!mustHandOver(id) && !needsReplacement(id)) {
       delays.cancelDelay(id);
       removePlacement(id);
+      unverifiedVersionsById.remove(id);
     } else if (mustHandOver(id) || isOwn(id) || findPlacement(id) != null) {
       delays.cancelDelay(id);
       addPlacement(id);
@@ -285,7 +297,11 @@ final class AttachmentSaver implements HolderExchange.Host {
     }
     linkRequestCount = 0;
     sourcelessTimeoutCount = table.isDurable(id) ? sourcelessTimeoutCount : 0;
-    HolderList list = getList(id).createSuccessor(context.getSelf(), newHolders);
+    HolderList list =
+        getList(id)
+            .advanceVersion(unverifiedVersionsById.getOrDefault(id, 0L))
+            .createSuccessor(context.getSelf(), newHolders);
+    unverifiedVersionsById.remove(id);
     exchange.publishList(id, isOwn(id) ? list.withAuthor(context.getSelf()) : list);
     if (wasRetiring && placement.getReceipts().size() == Placement.HOLDER_COUNT) {
       handedOverIds.add(id);

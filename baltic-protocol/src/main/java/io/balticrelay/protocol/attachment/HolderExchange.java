@@ -49,6 +49,9 @@ final class HolderExchange {
     void onListReplaced(AttachmentId id);
 
     void onMemberLost(AttachmentId id);
+
+    /** The next own list of {@code id} should supersede the unverified {@code version}. */
+    void onListOutdated(AttachmentId id, long version);
   }
 
   HolderExchange(
@@ -130,7 +133,27 @@ final class HolderExchange {
         replaceList(id, adaptList(id, list), link.getId());
         host.onListReplaced(id);
       }
+    } else if (stored != null && holders.wasSaved(id) && list.version() > stored.version()) {
+      if (frame.kind() == Kind.PROBE) {
+        sendFrame(link, id, Kind.REQUEST, list);
+      } else {
+        removeOmittedHolders(id, stored, list);
+      }
     }
+  }
+
+  /**
+   * Applies a later {@code list} from outside the author's {@code stored} one, whose holders may
+   * all have retired. It proves no copy, so it only removes holders, which new receipts then
+   * replace.
+   */
+  private void removeOmittedHolders(AttachmentId id, HolderList stored, HolderList list) {
+    for (MemberId holder : stored.holders()) {
+      if (!list.holders().contains(holder) && !holder.equals(context.getSelf())) {
+        holders.removeMember(id, holder);
+      }
+    }
+    host.onListOutdated(id, list.version());
   }
 
   /**

@@ -26,6 +26,9 @@ public record HolderList(long version, @Nullable MemberId author, List<MemberId>
 
   private static final long MAX_VERSION = Long.MAX_VALUE / 2;
 
+  /** 1,024 placements. */
+  private static final long MAX_VERSION_INCREMENT = (CREATOR_MASK + 1) << 10;
+
   static HolderList fromProto(AttachmentSchema.HolderList fields) {
     WireReader.requireCount("holders", fields.getHoldersCount(), Placement.HOLDER_COUNT);
     return new HolderList(
@@ -51,6 +54,12 @@ public record HolderList(long version, @Nullable MemberId author, List<MemberId>
     long newVersion =
         (version | CREATOR_MASK) + 1 + (Identifiers.mixBits(creator.value()) & CREATOR_MASK);
     return new HolderList(Math.min(MAX_VERSION, newVersion), author, newHolders);
+  }
+
+  /** Raises the version toward {@code unverifiedVersion}, which must not exhaust the range. */
+  HolderList advanceVersion(long unverifiedVersion) {
+    long limitedVersion = Math.min(unverifiedVersion, version + MAX_VERSION_INCREMENT);
+    return new HolderList(Math.max(version, limitedVersion), author, holders);
   }
 
   HolderList withAuthor(@Nullable MemberId newAuthor) {
