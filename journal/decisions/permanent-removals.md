@@ -23,6 +23,8 @@ appointment's copy lacks. A revoked administrator's addition counts if the autho
 | No repetition if the addition's version is below the removal's | The removal's own change, or a readmission, is then still under way, and the repetition would replace that readmission. |
 | An epoch excludes at the overridden addition's version | At the removal's, a member that has only the addition takes the exclusion for ended, and grants the key. |
 | A disputed addition is still excluded at the lowest version | A later attestation by the authority, or an appointment that lists the device, must give it the keys. A member on release 0.2.0 that has attested it therefore still grants them. |
+| An appointment lists each member's readmission version | The copy's one version accepted every readmission after a repeated appointment (`CopiedReadmissionTest`). Rejected, by reasoning: a second statement, which can arrive later than the appointment; and the highest readmission's version alone, which one readmission by the successor raises. |
+| That version is in repeated entries of the member, one byte each | Release 0.2.0 would read any other extension of the body as former members. |
 | The authority's attestation also omits | It is the only witness if every member was in the partition. |
 | A removed member's attestation is ignored with two witnesses, unless the authority lists it | Never ignoring it lets one long-absent former member void all later additions (`access/former_member_empties_roster`). The exception keeps a thief from discarding a witness by removing it. |
 
@@ -36,7 +38,7 @@ Rejected, by reasoning: accepting a readmission that some member had before the 
 
 ## What remains
 
-- A copy's version stands for its contents. If the copy lacks a removal but has a change with a higher version, a modified build can still end that removal.
+- In an appointment by release 0.2.0, the copy's version stands for its contents. If the copy lacks a removal but has a higher version, a readmission can still end that removal.
 - A member that has an overridden addition and a key, but neither the removal nor an epoch that excludes at that addition's version, grants the key.
 - Without the authority's attestation, a thief that removes every member outside its partition, and has two witnesses in it, is believed.
 

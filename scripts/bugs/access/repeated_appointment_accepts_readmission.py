@@ -10,7 +10,7 @@ Got: The revoked administrator runs add-member offline. Every connected device g
 Cause: The second appointment of a device replaces the first, because the appointee is the statement's key. Its copy has the version
     of the first appointment's term, which exceeds every change of the earlier term. ChannelRoster.applyEarlierRemoval, inheritEntries
     and applyEpochExclusions then take each readmission below that version for one that the copy had.
-Fix: Let an appointment list the ids of the removals that its copy has ended, or keep the copied version of each term.
+Fix: An appointment lists the version of each readmission that its copy has.
 """
 
 import sys

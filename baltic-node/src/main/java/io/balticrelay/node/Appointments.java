@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.balticrelay.node.identity.Authority;
 import io.balticrelay.node.internal.codec.AppointmentText;
 import io.balticrelay.node.internal.roster.ChannelRoster;
+import io.balticrelay.node.internal.roster.RosterCopy;
 import io.balticrelay.protocol.channel.Statement;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.Credential;
@@ -54,7 +55,8 @@ public final class Appointments {
     String kind = ChannelRoster.APPOINTMENT_KIND;
     ChannelId id = ChannelNames.toChannelId(channel);
     long version = authority.reserveVersion(id, Math.max(roster.version() + 1, minVersion));
-    ByteString body = ChannelRoster.encodeRoster(roster.members(), roster.version());
+    ByteString body =
+        RosterCopy.encodeBody(roster.members(), roster.version(), roster.readmissionVersions());
     byte[] subject = Statement.encodeSubject(id, kind, administrator.value(), version, body);
     ByteString signature =
         ByteString.copyFrom(authority.signStatement(Statement.SIGNATURE_KIND, subject));

@@ -15,6 +15,8 @@ import java.util.Map;
  *     streams may wait and history pages may be incomplete.
  * @param unconfirmedMembers the members that are not known to have followed the channel
  * @param names the display names of the members that have one and have posted
+ * @param readmissionVersions for each member, the version of the addition that has ended its last
+ *     removal, or 0. An appointment copies them. Empty if they are unknown.
  */
 public record ChannelMembers(
     MemberId administrator,
@@ -23,7 +25,28 @@ public record ChannelMembers(
     long version,
     int missingKeyCount,
     List<MemberId> unconfirmedMembers,
-    Map<MemberId, String> names) {
+    Map<MemberId, String> names,
+    Map<MemberId, Long> readmissionVersions) {
   /** The limit on the members of a private channel. A rotation encrypts the key for each. */
   public static final int MAX_MEMBER_COUNT = ChannelRoster.MAX_MEMBER_COUNT;
+
+  /** Creates a roster whose {@code readmissionVersions} are unknown. */
+  public ChannelMembers(
+      MemberId administrator,
+      List<MemberId> members,
+      List<MemberId> formerMembers,
+      long version,
+      int missingKeyCount,
+      List<MemberId> unconfirmedMembers,
+      Map<MemberId, String> names) {
+    this(
+        administrator,
+        members,
+        formerMembers,
+        version,
+        missingKeyCount,
+        unconfirmedMembers,
+        names,
+        Map.of());
+  }
 }

@@ -252,6 +252,11 @@ public final class ChannelCommand {
     JsonNode roster = client.sendRequest("GET", ApiClient.getChannelPath(channel) + "/members");
     Map<MemberId, String> names = new TreeMap<>();
     roster.path("names").forEachEntry((id, name) -> names.put(MemberId.parse(id), name.asText()));
+    Map<MemberId, Long> readmissionVersions = new TreeMap<>();
+    roster
+        .path("readmissionVersions")
+        .forEachEntry(
+            (id, version) -> readmissionVersions.put(MemberId.parse(id), version.asLong()));
     return new ChannelMembers(
         MemberId.parse(roster.path("administrator").asText()),
         parseIds(roster.path("members")),
@@ -259,7 +264,8 @@ public final class ChannelCommand {
         roster.path("version").asLong(),
         roster.path("missingKeyCount").asInt(),
         parseIds(roster.path("unconfirmedMembers")),
-        names);
+        names,
+        readmissionVersions);
   }
 
   private static List<MemberId> parseIds(JsonNode ids) {

@@ -121,6 +121,8 @@ final class PrivateChannelRoutes {
         "unconfirmedMembers",
         members.unconfirmedMembers(),
         "names",
-        members.names());
+        members.names(),
+        "readmissionVersions",
+        members.readmissionVersions());
   }
 }

@@ -411,7 +411,8 @@ public final class PrivateChannel {
         roster.getVersion(),
         reader.countMissingKeys(),
         List.copyOf(unconfirmedMembers),
-        Collections.unmodifiableMap(names));
+        Collections.unmodifiableMap(names),
+        Collections.unmodifiableMap(roster.getReadmissionVersions()));
   }
 
   /** Adds {@code member} if this device has its credential, and returns whether it has. */

@@ -70,6 +70,7 @@ public final class ChannelRoster {
   private final Map<RemovalGraph.Key, Statement> changesByKey = new HashMap<>();
   private final Map<RemovalGraph.Key, RemovalGraph> removalGraphs;
   private final Set<MemberId> overriddenAdditions = new TreeSet<>();
+  private final NavigableMap<Long, RosterCopy> copiesByTerm = new TreeMap<>();
 
   /** The members whose addition may follow the revocation or the replacement of its signer. */
   private final Set<MemberId> disputedMembers = new HashSet<>();
@@ -121,26 +122,19 @@ public final class ChannelRoster {
     Map<MemberId, Long> termsByAdministrator = new HashMap<>(Map.of(creator, 0L));
     Map<MemberId, Long> firstTerms = new HashMap<>(termsByAdministrator);
     Map<MemberId, Entry> earlierEntries = new HashMap<>(Map.of(creator, new Entry(0, 0, true)));
-    Set<MemberId> copiedMembers = Set.of();
-    long copiedVersion = Long.MAX_VALUE;
-    NavigableMap<Long, Long> copiedVersionsByTerm = new TreeMap<>();
+    RosterCopy latestCopy = RosterCopy.EMPTY;
     for (Statement appointment : appointments) {
       MemberId appointee = new MemberId(appointment.key());
       termsByAdministrator.put(appointee, appointment.version());
       firstTerms.putIfAbsent(appointee, appointment.version());
       earlierEntries.put(appointee, new Entry(appointment.version(), appointment.version(), true));
-      copiedMembers = new HashSet<>();
-      ByteBuffer body = appointment.body().asReadOnlyByteBuffer();
-      while (body.remaining() > Long.BYTES) {
-        MemberId member = new MemberId(body.getLong());
-        earlierEntries.putIfAbsent(member, new Entry(0, 0, true));
-        if (body.get() == 1) {
-          copiedMembers.add(member);
-        }
+      latestCopy = RosterCopy.parseBody(appointment.body());
+      for (MemberId device : latestCopy.listedDevices()) {
+        earlierEntries.putIfAbsent(device, new Entry(0, 0, true));
       }
-      copiedVersion = body.remaining() == Long.BYTES ? body.getLong() : Long.MAX_VALUE;
-      copiedVersionsByTerm.put(appointment.version(), copiedVersion);
+      copiesByTerm.put(appointment.version(), latestCopy);
     }
+    Set<MemberId> copiedMembers = latestCopy.members();
     Statement latest = appointments.isEmpty() ? null : appointments.get(appointments.size() - 1);
     administrator = latest == null ? creator : new MemberId(latest.key());
     term = latest == null ? 0 : latest.version();
@@ -179,7 +173,7 @@ public final class ChannelRoster {
           latestVersion = Math.max(latestVersion, entry.version);
         } else {
           Entry change = signedEarlierEntries.get(member);
-          applyEarlierRemoval(member, entry, isNamed, change, earlierEntries, copiedVersionsByTerm);
+          applyEarlierRemoval(member, entry, isNamed, change, earlierEntries);
         }
         (isNamed ? namedRemovals : statements).add(removal.statement());
       }
@@ -195,8 +189,8 @@ public final class ChannelRoster {
           MemberId signer = statement.getSignerId();
           return signer == null || isRevoked.test(signer);
         });
-    hasUncopiedRemoval = inheritEntries(earlierEntries, copiedMembers, copiedVersion, attestations);
-    applyEpochExclusions(source, highestVersions, copiedVersion);
+    hasUncopiedRemoval = inheritEntries(earlierEntries, copiedMembers, attestations);
+    applyEpochExclusions(source, highestVersions, latestCopy.version());
     entries.put(administrator, new Entry(term, term, true));
     version = latestVersion;
     highestSignedVersion =
@@ -257,17 +251,15 @@ public final class ChannelRoster {
       Entry removal,
       boolean isNamed,
       @Nullable Entry change,
-      Map<MemberId, Entry> earlierEntries,
-      NavigableMap<Long, Long> copiedVersionsByTerm) {
+      Map<MemberId, Entry> earlierEntries) {
     long excludedVersion = removal.version;
     if (change != null && change.isMember) {
       long changeTerm = Math.min(change.signerTerm, change.version);
       boolean isInLaterTerm = changeTerm > removal.signerTerm;
       if (isInLaterTerm || isNamed) {
-        Map.Entry<Long, Long> copy = copiedVersionsByTerm.higherEntry(changeTerm);
         long requiredVersion =
             Math.max(change.readmissionVersion, isInLaterTerm ? 0 : removal.version);
-        if (copy == null || requiredVersion <= copy.getValue()) {
+        if (requiredVersion <= findMaxReadmissionVersion(member, change)) {
           return;
         }
         disputedMembers.add(member);
@@ -382,7 +374,6 @@ public final class ChannelRoster {
   private boolean inheritEntries(
       Map<MemberId, Entry> earlierEntries,
       Set<MemberId> copiedMembers,
-      long copiedVersion,
       List<Statement> attestations) {
     boolean hasRemoval = false;
     for (Map.Entry<MemberId, Entry> earlier : earlierEntries.entrySet()) {
@@ -393,7 +384,7 @@ public final class ChannelRoster {
         entry = new Entry(term, Math.min(term, entry.version), false);
         hasRemoval |= copiedMembers.contains(member);
       } else if (!copiedMembers.contains(member)
-          || (entry.readmissionVersion > copiedVersion
+          || (entry.readmissionVersion > findMaxReadmissionVersion(member, entry)
               && new Attestations(
                       attestations,
                       entry.signerTerm,
@@ -455,6 +446,10 @@ public final class ChannelRoster {
         (member, highestVersion) -> {
           Entry entry = Objects.requireNonNull(entries.get(member));
           long additionVersion = Math.min(entry.version, copiedVersion);
+          long maxReadmissionVersion = findMaxReadmissionVersion(member, entry);
+          if (entry.readmissionVersion > maxReadmissionVersion) {
+            additionVersion = Math.min(additionVersion, maxReadmissionVersion);
+          }
           if (entry.isMember && additionVersion < highestVersion) {
             additions.put(member, new Entry(entry.signerTerm, additionVersion, true));
           }
@@ -485,17 +480,24 @@ public final class ChannelRoster {
   }
 
   /**
-   * Returns an appointment's body: each member's id, followed by 1, and then the roster's version
-   * if it has one. A 0 after an id marks a former member.
+   * Returns for each member the version of the addition that has ended its last removal, or 0. An
+   * earlier term's readmission counts only if the appointment that followed has copied it.
    */
-  public static ByteString encodeRoster(List<MemberId> members, long version) {
-    int versionBytes = version > 0 ? Long.BYTES : 0;
-    ByteBuffer body = ByteBuffer.allocate(members.size() * (Long.BYTES + 1) + versionBytes);
-    members.forEach(member -> body.putLong(member.value()).put((byte) 1));
-    if (versionBytes > 0) {
-      body.putLong(version);
-    }
-    return ByteString.copyFrom(body.array());
+  public SortedMap<MemberId, Long> getReadmissionVersions() {
+    SortedMap<MemberId, Long> versions = getMemberVersions();
+    versions.replaceAll(
+        (member, additionVersion) -> {
+          Entry entry = Objects.requireNonNull(entries.get(member));
+          return Math.min(entry.readmissionVersion, findMaxReadmissionVersion(member, entry));
+        });
+    return versions;
+  }
+
+  /** Returns the limit by the appointment that has followed {@code addition}, if there is one. */
+  private long findMaxReadmissionVersion(MemberId member, Entry addition) {
+    Map.Entry<Long, RosterCopy> copy =
+        copiesByTerm.higherEntry(Math.min(addition.signerTerm, addition.version));
+    return copy == null ? Long.MAX_VALUE : copy.getValue().getMaxReadmissionVersion(member);
   }
 
   /**
