@@ -28,3 +28,5 @@ later removal to the successor. Only the member reports `awaiting_administrator`
 | `CommandOutcomeIT` | As strict for its subject, the port. The rest of the URL must now differ, which `DashboardTokenIT` covers. |
 | `UnwrittenStatementTest` | As strict. The author disconnects after the holder has the statement, and the test still requires a closed log that has it. |
 | `AttachmentSavingTest.extendRetentionWithoutOneMember` | As strict. Dropping the author's recruitments restores the documented precondition that no holder has the log, and the filter ends before the part under test. |
+
+Both scripts of the first row have since been changed to require the denial, and that the denied member reads nothing. Both controls omit the removal, and require that the member stays.

@@ -8,8 +8,8 @@ Got: The member is in every roster when set-administrator runs, and the command 
     access=removed and does not read the successor's saved post. The control run omits the removal.
 Cause: Since aba3d46d, ChannelRoster.inheritEntry turns each readmission above the copy's version into a removal, even one that
     the administrator signed and spread before it was replaced.
-Fix: A replaced administrator can backdate a readmission, so nothing distinguishes the two cases. Report awaiting_administrator,
-    until the successor adds the member.
+Fix: A replaced administrator can backdate a readmission, so nothing distinguishes the two cases. Deny access and report
+    awaiting_administrator, until the successor adds the member.
 """
 
 import sys
@@ -44,9 +44,13 @@ def run_appointment_removes_readmitted_member(lab: Lab) -> str:
     post_text(successor, channel, "saved")
     wait_for_count(member, channel, 1)
     # A replaced administrator could have signed the same statements after the appointment, so the successor decides.
-    if member.id in get_roster(successor, channel)["formerMembers"]:
+    is_denied = member.id in get_roster(successor, channel)["formerMembers"]
+    require_promise(is_denied != IS_CONTROL, f"is_denied={is_denied} in the successor's roster, expected {not IS_CONTROL}")
+    if is_denied:
         is_reported = poll_condition(lambda: get_progress(member, channel)["access"] == "awaiting_administrator", DELIVERY_TIMEOUT_S)
         require_promise(is_reported, f"the member has {describe_channel(member, channel)}")
+        denied_texts = read_texts(member, channel)
+        require_promise(not denied_texts, f"the denied member reads {denied_texts}")
         set_membership(successor, channel, member, True)
     is_delivered = poll_condition(lambda: read_texts(member, channel) == ["saved"], DELIVERY_TIMEOUT_S)
     summary = f"the member reads {read_texts(member, channel)}, {describe_channel(member, channel)}"
