@@ -6,7 +6,9 @@ import io.balticrelay.protocol.membership.Membership;
 import io.balticrelay.protocol.messaging.Messaging;
 import io.balticrelay.protocol.reconciliation.RequestedComparison;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Future;
 
 /**
@@ -57,12 +59,29 @@ final class ShortSync {
     if (unsavedCount == 0) {
       messaging.saveLengths();
     }
-    unsavedCount +=
-        messaging.getChannelsWithUnsavedStatements().size() + Math.max(0, attachmentCount);
+    unsavedCount += countChannelsWithUnsavedStatements() + Math.max(0, attachmentCount);
     return new SyncResult(
         isCaughtUp && attachmentCount >= 0 && StatusReader.listUncountedChannels(engine).isEmpty(),
         missingCount,
         unsavedCount);
+  }
+
+  /** Includes the channels whose grants are yet to be signed. */
+  private int countChannelsWithUnsavedStatements() {
+    Set<ChannelId> unsignedChannels = engine.privateChannels.findChannelsWithUnsignedGrants();
+    Set<ChannelId> channels = new HashSet<>(messaging.getChannelsWithUnsavedStatements());
+    for (ChannelId channel : unsignedChannels) {
+      if (channels.add(channel) && !hasPeer(channel)) {
+        // The grant's roster check needs a carrier, and only unsaved data recruits one.
+        messaging.saveAppliedStatement(channel);
+      }
+    }
+    return channels.size();
+  }
+
+  private boolean hasPeer(ChannelId channel) {
+    Messaging.ChannelStatus status = messaging.getChannelStatus(channel);
+    return !status.eagerPeers().isEmpty() || !status.lazyPeers().isEmpty();
   }
 
   /** A handover takes several ticks, so a channel would exceed its limit for ever without this. */

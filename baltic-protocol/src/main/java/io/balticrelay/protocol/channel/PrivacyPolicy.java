@@ -58,6 +58,11 @@ public interface PrivacyPolicy {
     return false;
   }
 
+  /** Returns whether this device has yet to sign a grant in the open {@code channel}. */
+  default boolean hasUnsignedGrant(ChannelId channel) {
+    return false;
+  }
+
   /** Returns how long the device looks for carriers after connecting, before it encrypts. */
   default int getRequiredOnlineMillis() {
     return REQUIRED_ONLINE_MILLIS;

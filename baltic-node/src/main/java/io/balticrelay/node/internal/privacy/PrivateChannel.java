@@ -82,6 +82,10 @@ public final class PrivateChannel {
   private boolean hasLoadedRosterFile;
   private boolean isKeyRingStale;
   private boolean hasUnpublishedChanges = true;
+
+  /** Whether {@link #grantAllHeads} has yet to run for the present statements. */
+  private boolean isGrantingPending = true;
+
   private boolean areCredentialsUnchecked = true;
   private long nextLookupMillis = Long.MIN_VALUE;
 
@@ -177,6 +181,7 @@ public final class PrivateChannel {
   public void invalidateState() {
     isKeyRingStale = true;
     hasUnpublishedChanges = true;
+    isGrantingPending = true;
     areCredentialsUnchecked = true;
     requiredStatements = null;
     updateTimer.scheduleWithin(0);
@@ -242,6 +247,32 @@ public final class PrivateChannel {
       publishGrants(KeyRing::getHeads);
       recordUncopiedRemovals();
     }
+    isGrantingPending = false;
+  }
+
+  /** Returns whether a grant waits for this device's roster check, delay or retry. */
+  boolean hasUnsignedGrant() {
+    if (!copy.isOpen() || (!isGrantingPending && uncheckedAdditions.getMembers().isEmpty())) {
+      return false;
+    } else if (!tryTask(this::refreshKeyRing)) {
+      return true;
+    }
+    List<MemberId> recipients = listOtherMembers();
+    if (!isGrantingPending) {
+      // The others have their grants, or an invalid public key.
+      recipients.retainAll(uncheckedAdditions.getMembers());
+    }
+    recipients.removeIf(member -> findOwedHeads(member).isEmpty());
+    return !recipients.isEmpty()
+        && (!Collections.disjoint(keyRing.getRoster().getPublicKeys().keySet(), recipients)
+            || !findCredentials(recipients).isEmpty());
+  }
+
+  /** Returns the heads that {@code member} lacks. A former member grants only its own keys. */
+  private List<KeyEpoch> findOwedHeads(MemberId member) {
+    List<KeyEpoch> heads = keyRing.findUngrantedHeads(member);
+    heads.removeIf(head -> !keyRing.getRoster().isMember(self) && !head.creator().equals(self));
+    return heads;
   }
 
   private void recordUncopiedRemovals() {
@@ -714,7 +745,7 @@ public final class PrivateChannel {
     }
   }
 
-  /** Implements {@link PrivacyPolicy#areKeysShared}. A former member grants only its own keys. */
+  /** Implements {@link PrivacyPolicy#areKeysShared}. */
   boolean areKeysShared(Set<MemberId> holders) {
     if (!tryTask(this::publishChanges)
         || !tryTask(this::refreshKeyRing)
@@ -724,8 +755,7 @@ public final class PrivateChannel {
     ChannelRoster roster = keyRing.getRoster();
     boolean areAllGranted = true;
     for (MemberId member : roster.getMembers()) {
-      List<KeyEpoch> ungranted = keyRing.findUngrantedHeads(member);
-      ungranted.removeIf(head -> !roster.isMember(self) && !head.creator().equals(self));
+      List<KeyEpoch> ungranted = findOwedHeads(member);
       if (ungranted.isEmpty()
           && holders.contains(member)
           && roster.getPublicKeys().containsKey(member)) {

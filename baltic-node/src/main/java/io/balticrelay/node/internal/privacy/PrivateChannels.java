@@ -123,13 +123,18 @@ public final class PrivateChannels implements PrivacyPolicy, AutoCloseable {
   /**
    * Makes this device a former follower of each unfollowed channel that has a roster file and that
    * the store has lost. That restores its statements, so it is archived and still grants its keys.
+   * An archive with an unchecked addition is reopened too, since that may await a grant.
    */
   private void reopenLostChannels() {
     Messaging messaging = services.getProtocol().getMessaging();
     Set<ChannelId> ids = new TreeSet<>(knownChannels.keySet());
     ids.removeAll(copies.keySet());
     // At a start, this list has every closed archive.
-    messaging.listUnconfirmedLogs().forEach(ids::remove);
+    for (ChannelId id : messaging.listUnconfirmedLogs()) {
+      if (ids.contains(id) && !hasUncheckedAddition(id)) {
+        ids.remove(id);
+      }
+    }
     for (ChannelId id : ids) {
       if (services.followedChannels().findName(id) == null && messaging.canFollow(id)) {
         try {
@@ -139,6 +144,16 @@ public final class PrivateChannels implements PrivacyPolicy, AutoCloseable {
         }
         messaging.unfollowChannel(id);
       }
+    }
+  }
+
+  private boolean hasUncheckedAddition(ChannelId id) {
+    try {
+      return services.followedChannels().findName(id) == null
+          && UncheckedAdditions.hasStoredAddition(services.store().getChannelState(id));
+    } catch (StoreException e) {
+      services.storeMonitor().recordFailure(e);
+      return false;
     }
   }
 
@@ -285,6 +300,18 @@ public final class PrivateChannels implements PrivacyPolicy, AutoCloseable {
     return channel != null && channel.hasDelayedGrant();
   }
 
+  /** Returns the channels in which this device has yet to sign a grant. For the protocol thread. */
+  public Set<ChannelId> findChannelsWithUnsignedGrants() {
+    Set<ChannelId> ids = new TreeSet<>();
+    channelsByName.forEach(
+        (name, channel) -> {
+          if (channel.hasUnsignedGrant()) {
+            ids.add(ChannelId.fromName(name));
+          }
+        });
+    return ids;
+  }
+
   /** Blocks until the name and the roster are durable, if {@code name} is private. */
   public void writeRosterFile(String name) {
     if (PrivateChannelNames.isPrivate(name)) {
@@ -419,6 +446,13 @@ public final class PrivateChannels implements PrivacyPolicy, AutoCloseable {
     KnownChannel known = knownChannels.get(channel);
     PrivateChannel attached = known == null ? null : channelsByName.get(known.name());
     return attached != null && attached.isKeyDelayed();
+  }
+
+  @Override
+  public boolean hasUnsignedGrant(ChannelId channel) {
+    KnownChannel known = knownChannels.get(channel);
+    PrivateChannel attached = known == null ? null : channelsByName.get(known.name());
+    return attached != null && attached.hasUnsignedGrant();
   }
 
   @Override

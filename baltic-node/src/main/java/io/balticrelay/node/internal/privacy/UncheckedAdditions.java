@@ -43,6 +43,10 @@ final class UncheckedAdditions {
     }
   }
 
+  static boolean hasStoredAddition(StateStore state) {
+    return !state.listKeys(STATE_KEY_PREFIX).isEmpty();
+  }
+
   /** Must precede the write of the addition. */
   void addMember(MemberId member) {
     state.writeValue(STATE_KEY_PREFIX + member, new byte[] {1});
