@@ -138,6 +138,26 @@ final class LogRecovery {
     return last.activateSegment();
   }
 
+  /** Adds the headers that it lacks to the index file of the sealed segment at {@code start}. */
+  static void repairIndexFile(StoreContext context, SegmentDirectory directory, long start)
+      throws IOException {
+    LogRecovery recovery =
+        new LogRecovery(
+            context, directory, start, LogPrefix.EMPTY, (header, endPosition, headerBytes) -> {});
+    recovery.replayFiles(true);
+    for (IOException failure :
+        Arrays.asList(recovery.indexFailure, recovery.formFailure, recovery.tailFailure)) {
+      if (failure != null) {
+        throw failure;
+      }
+    }
+    // A scan that ends at a damaged header must not replace the file's later entries.
+    if (!recovery.unindexedRecords.isEmpty()
+        && recovery.getRecordBytes() == recovery.maxSegmentBytes) {
+      context.replaceFile(directory.getIndexPath(start), recovery::emitCompleteIndex);
+    }
+  }
+
   /** Returns the renamed segment that {@link #replayLog} restores if it is readable, or null. */
   static @Nullable Path findRestorableFile(SegmentDirectory directory, LogPrefix checkpoint)
       throws IOException {
@@ -213,8 +233,8 @@ final class LogRecovery {
       try {
         // Replaced, not extended: other stores may share the file through a hard link.
         context.replaceFile(directory.getIndexPath(startPosition), this::emitCompleteIndex);
-      } catch (IOException expected) {
-        // On a full disk, the next recovery scans the segment again.
+      } catch (IOException e) {
+        directory.getUnindexedSegments().add(startPosition);
       }
     }
   }

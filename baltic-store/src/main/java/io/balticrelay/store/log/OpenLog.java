@@ -71,6 +71,7 @@ public final class OpenLog implements Closeable {
   private final EvictedMessages evictedMessages;
   private final LogWriter writer;
   private final SegmentArchiver archiver;
+  private final IndexFileRepairer indexFileRepairer;
   private final CheckSchedule checkSchedule;
   private final ReadPositions readPositions = new ReadPositions();
 
@@ -135,6 +136,7 @@ public final class OpenLog implements Closeable {
     this.floors = floors;
     checkpoints = new CheckpointWriter(context, directory, floors);
     archiver = new SegmentArchiver(context, directory);
+    indexFileRepairer = new IndexFileRepairer(context, directory);
     tombstones = new Tombstones(context, directory.getPath());
     evictedMessages = new EvictedMessages(context, directory.getPath());
     index = new ChannelIndex(context, directory, checkpoint, this::reportDamage);
@@ -410,6 +412,7 @@ public final class OpenLog implements Closeable {
   void runMaintenance() {
     checkSchedule.advanceTick(durableEnd.position());
     reportSlowOpeningCheck();
+    indexFileRepairer.runMaintenance(writer.getSegment());
     if (isPruningDeferred && !isPruning && !checkSchedule.isOpeningCheckPending()) {
       isPruningDeferred = false;
       long position = pruningEndPosition;
@@ -647,6 +650,7 @@ public final class OpenLog implements Closeable {
     isClosed = true;
     writer.getSegment().close();
     archiver.cancelWrites();
+    indexFileRepairer.cancelWrites();
     checkpoints.cancelWrites();
     tombstones.cancelWrites();
     evictedMessages.cancelWrites();

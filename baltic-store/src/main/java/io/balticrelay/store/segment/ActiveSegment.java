@@ -24,6 +24,7 @@ public final class ActiveSegment implements Closeable {
   /** The limit on the records that recovery must read because a power loss has cut the index. */
   private static final int MAX_RESCANNED_BYTES = 2 << 20;
 
+  private final SegmentDirectory directory;
   private final long startPosition;
   private final AppendFile records;
   private final AppendFile index;
@@ -32,8 +33,8 @@ public final class ActiveSegment implements Closeable {
   /** The size of the records at the last sync of the index file. Guarded by this. */
   private long sizeAtIndexSync;
 
-  /** Whether a checkpoint may already cover an unwritten entry. Guarded by this. */
-  private boolean hasDelayedEntries;
+  /** Whether a checkpoint may already cover an unwritten entry. Written under this lock. */
+  private volatile boolean hasDelayedEntries;
 
   private long headerBytes;
 
@@ -48,6 +49,7 @@ public final class ActiveSegment implements Closeable {
       long indexFileBytes,
       long indexedBytes,
       List<IndexEntry> unindexedRecords) {
+    this.directory = directory;
     this.startPosition = startPosition;
     long size =
         unindexedRecords.isEmpty()
@@ -117,16 +119,35 @@ public final class ActiveSegment implements Closeable {
     if (previous != null) {
       previous.syncPrefix(previous.getSize());
       previous.close();
+      if (previous.hasDelayedEntries) {
+        directory.getUnindexedSegments().add(previous.startPosition);
+      }
       predecessor = null;
     }
     records.syncPrefix(targetSize);
+    writeEntries(targetSize);
+  }
+
+  /** Returns whether the index file lacks durable records, because a write of it has failed. */
+  public boolean hasDelayedEntries() {
+    return hasDelayedEntries;
+  }
+
+  /** Repeats a failed write of the index file. Any thread may call it. */
+  public synchronized void writeDelayedEntries() {
+    if (hasDelayedEntries) {
+      writeEntries(records.getSyncedSize());
+    }
+  }
+
+  private void writeEntries(long targetSize) {
     int entryCount = 0;
     ByteArrayOutputStream entries = new ByteArrayOutputStream();
     for (IndexEntry entry : unwrittenEntries) {
       if (entry.recordEnd() > targetSize) {
         break;
       }
-      entries.write(entry.block());
+      entries.write(entry.block(), 0, entry.block().length);
       entryCount++;
     }
     if (entryCount > 0 && tryAppendIndex(ByteBuffer.wrap(entries.toByteArray()))) {
@@ -169,7 +190,7 @@ public final class ActiveSegment implements Closeable {
     }
   }
 
-  /** A failure costs only time: the next sync retries, and recovery scans what is not indexed. */
+  /** After a failure, the next sync or maintenance retries, and recovery scans what is not indexed. */
   private boolean tryAppendIndex(ByteBuffer entries) {
     try {
       index.appendBytes(entries);

@@ -56,6 +56,7 @@ public final class SegmentDirectory {
       new ConcurrentSkipListMap<>();
 
   private final Set<Long> markedSegments = ConcurrentHashMap.newKeySet();
+  private final Set<Long> unindexedSegments = ConcurrentHashMap.newKeySet();
 
   /**
    * Lists the segments of {@code path}, which need not exist. One starts at {@code floorPosition}.
@@ -226,6 +227,11 @@ public final class SegmentDirectory {
     } catch (IOException expected) {
       // The log must still be served. The next check that finds damage tries again.
     }
+  }
+
+  /** Returns the mutable set of the sealed segments whose index file a failed write left short. */
+  public Set<Long> getUnindexedSegments() {
+    return unindexedSegments;
   }
 
   /** Sets whether each recovery checks all records of the segment. */
