@@ -22,7 +22,7 @@ That was not traced. The repetition was in its last phase, with `node run` at a 
 With 16 posts in flight the rate follows the latency, so the earlier window does not help this benchmark. It needs repeating on an idle machine.
 
 The extra sync moved `ScaleFailureTest`'s public hub from 2 to 32 children at 30 s, against a limit of 30. Seeds 1 to 6 gave 2, 0, 0, 34, 0, 6 before and 32, 0, 0, 7, 32, 0 after,
-so the rebound is older. It is not fixed, and that test is now an expected failure.
+so the rebound is older. Its cause was [the hub's own repair grafts](../bugs/network/congested-hub-grafted-more-parents.md).
 
 ## `wal` on an unwritable disk
 

@@ -190,7 +190,9 @@ public final class ActiveSegment implements Closeable {
     }
   }
 
-  /** After a failure, the next sync or maintenance retries, and recovery scans what is not indexed. */
+  /**
+   * After a failure, the next sync or maintenance retries, and recovery scans what is not indexed.
+   */
   private boolean tryAppendIndex(ByteBuffer entries) {
     try {
       index.appendBytes(entries);

@@ -24,7 +24,6 @@ import io.balticrelay.testbed.workload.Micros;
 import io.balticrelay.testbed.workload.Workload;
 import io.balticrelay.testbed.workload.generator.GeneratorOptions;
 import io.balticrelay.testbed.workload.generator.WorkloadGenerator;
-import io.balticrelay.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -89,15 +88,8 @@ class ScaleFailureTest {
   }
 
   @Test
-  @ExpectedFailure("a hub that has shed its children can gain over 30 again while it is saturated")
   void publicHubKeepsFewChildrenAndIsBypassedWhenItSlowsDown() {
     assertHubIsBypassed(NatType.PUBLIC, 0, 240, 30);
-  }
-
-  /** Runs the checks that the expected failure above does not reach. */
-  @Test
-  void slowPublicHubKeepsNoMoreChildrenThanItsUplinkCarries() {
-    assertHubIsBypassed(NatType.PUBLIC, 0, 240, 122);
   }
 
   /**
