@@ -20,6 +20,7 @@ Each receipt starts a whole retention period. The same 200 seeds then passed. On
 | What does the author do with a later list from anyone else? | It removes the holders that the list omits, and collects receipts for them. Its next version supersedes that list, by at most 1,024 placements. | Ignoring it, which was built first: `operator/absent_author_ignores_successors`. Asking the named holders first: a faulty member would choose itself, and its next list would count. Keeping `saved` meanwhile: the receipts may never come. Adopting any version: the highest one would block all later lists. |
 | Where is it stored? | One state value for each attachment, as the author had. | One for each distinct list: smaller, but each change rewrites a set of ids. |
 | What distinguishes an expiry from a loss? | A tombstone of 8 bytes, for three periods. | One flag for each channel, which was built first: a holder restored from a backup then never reported a loss there (`holderThatIsRestoredAfterAnExpiryPinsALaterAttachmentAgain`). |
+| When does a tombstone stop counting? | It stores its period, and is removed under a longer one or none. The policy is looked up only while a linked member's list counts on the copy. | Looking up every channel with a tombstone in each run: a holder without the log would answer up to an hour late, and ask in vain. Leaving it to the list's sender: a new frame kind, and a holder may have no policy either. |
 | What does the status show? | `?` for any own or pinned file. | A linked holder's confirmation: holders are rarely linked. |
 
 ## Wrong guesses

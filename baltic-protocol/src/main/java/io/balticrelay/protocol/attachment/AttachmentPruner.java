@@ -15,6 +15,7 @@ import java.util.function.Supplier;
 final class AttachmentPruner {
   private final NodeContext context;
   private final HoldingPeriods periods;
+  private final TombstoneChecks tombstoneChecks;
   private final Supplier<List<AttachmentId>> idSource;
   private final Consumer<AttachmentId> deleter;
   private long runCount;
@@ -23,16 +24,20 @@ final class AttachmentPruner {
   AttachmentPruner(
       NodeContext context,
       HoldingPeriods periods,
+      TombstoneChecks tombstoneChecks,
       Supplier<List<AttachmentId>> idSource,
       Consumer<AttachmentId> deleter) {
     this.context = context;
     this.periods = periods;
+    this.tombstoneChecks = tombstoneChecks;
     this.idSource = idSource;
     this.deleter = deleter;
   }
 
   void pruneAttachments(PruningRun run) {
     periods.startRun();
+    // First, since a later request for a channel's period replaces an earlier one.
+    tombstoneChecks.startRun(run);
     long runNumber = ++runCount;
     Map<ChannelId, List<AttachmentId>> idsByChannel = new TreeMap<>();
     for (AttachmentId id : idSource.get()) {
@@ -46,6 +51,7 @@ final class AttachmentPruner {
                 if (periodMillis > 0 && runNumber == runCount) {
                   periods.expireAttachments(run, channel, periodMillis, ids, deleter);
                 }
+                tombstoneChecks.applyPeriod(channel, periodMillis);
               };
           ChannelId holderScope = AttachmentTable.getHolderScope(ids.get(0));
           context.tryStoreOperation(

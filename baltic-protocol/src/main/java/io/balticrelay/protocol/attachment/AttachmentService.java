@@ -65,7 +65,12 @@ public final class AttachmentService {
             this::onPinned);
     table.trimCache(Set.of());
     AttachmentPruner pruner =
-        new AttachmentPruner(context, periods, this::listExpirableIds, this::deleteExpired);
+        new AttachmentPruner(
+            context,
+            periods,
+            saver.exchange.tombstoneChecks,
+            this::listExpirableIds,
+            this::deleteExpired);
     context.setPruningListener(pruner::pruneAttachments);
 
     FrameHandlers handlers = services.frameHandlers();

@@ -28,6 +28,8 @@ final class HolderExchange {
   private static final int BATCH_SIZE = 32;
   private static final int BATCH_INTERVAL_MILLIS = 100;
 
+  final TombstoneChecks tombstoneChecks;
+
   private final NodeContext context;
   private final AttachmentTable table;
   private final HolderTable holders;
@@ -65,6 +67,7 @@ final class HolderExchange {
     this.holders = holders;
     this.periods = periods;
     this.host = host;
+    tombstoneChecks = new TombstoneChecks(context, periods, this::onFrame);
     batchTimer = context.createTimer(this::sendRequestedLists);
   }
 
@@ -125,7 +128,12 @@ final class HolderExchange {
     } else if (stored != null && stored.version() > list.version()) {
       sendList(link, id, Kind.UPDATE);
     } else if (isNamedWrongly(id, list)) {
-      sendFrame(link, id, frame.kind() == Kind.PROBE ? Kind.REQUEST : Kind.MISSING, list);
+      if (stored == null && !table.isPinned(id) && periods.hasExpired(id)) {
+        // What has expired is not lost, or the copies would renew one another forever.
+        tombstoneChecks.deferFrame(link, frame);
+      } else {
+        sendFrame(link, id, frame.kind() == Kind.PROBE ? Kind.REQUEST : Kind.MISSING, list);
+      }
     } else if (shouldStore(link.getId(), id, list)) {
       if (frame.kind() == Kind.PROBE) {
         sendFrame(link, id, Kind.REQUEST, list);
@@ -157,20 +165,18 @@ final class HolderExchange {
   }
 
   /**
-   * Returns whether {@code list} counts on a copy or a record that this device has lost or handed
-   * over. What has expired is not lost, or the copies would renew one another forever.
+   * Returns whether {@code list} counts on a copy or a record that this device lacks or has handed
+   * over.
    */
   private boolean isNamedWrongly(AttachmentId id, HolderList list) {
     boolean isHolder = list.holders().contains(context.getSelf());
     if (isHolder && table.isPinned(id)) {
       return host.isHandedOver(id);
     }
-    boolean lacksState =
-        isHolder
-            || (context.getSelf().equals(list.author())
-                && !holders.wasSaved(id)
-                && !table.isDurable(id));
-    return lacksState && (holders.findList(id) != null || !periods.hasExpired(id));
+    return isHolder
+        || (context.getSelf().equals(list.author())
+            && !holders.wasSaved(id)
+            && !table.isDurable(id));
   }
 
   /**

@@ -98,6 +98,7 @@ final class HoldingPeriods {
         addRecords(
             getTombstoneKeyPrefix(channel),
             run.getTime(),
+            periodMillis,
             heldIds.stream().map(id -> id.hash().word0()).collect(Collectors.toList()));
         continue;
       }
@@ -106,7 +107,7 @@ final class HoldingPeriods {
         getState().writeValue(key, record.toBuilder().setTime(time).build().toByteArray());
       }
     }
-    addRecords(getKeyPrefix(channel), run.getTime(), new ArrayList<>(unrecordedIds.keySet()));
+    addRecords(getKeyPrefix(channel), run.getTime(), 0, new ArrayList<>(unrecordedIds.keySet()));
     for (String key : getState().listKeys(getTombstoneKeyPrefix(channel))) {
       HoldingRecord record = readRecord(key);
       if (record.getHashPrefixesCount() == 0
@@ -115,6 +116,20 @@ final class HoldingPeriods {
       }
     }
     context.requestSync();
+  }
+
+  /**
+   * Removes the tombstones of periods shorter than {@code periodMillis}, or all if that is 0. Their
+   * attachments then count as lost.
+   */
+  void removeOutdatedTombstones(ChannelId channel, long periodMillis) {
+    for (String key : getState().listKeys(getTombstoneKeyPrefix(channel))) {
+      if (periodMillis == 0 || readRecord(key).getPeriodMillis() < periodMillis) {
+        expiredPrefixesByChannel.remove(channel);
+        getState().removeValue(key);
+        context.requestSync();
+      }
+    }
   }
 
   /** Returns whether retention has recently deleted {@code id}, or that is unknown. */
@@ -137,7 +152,8 @@ final class HoldingPeriods {
     return prefixes;
   }
 
-  private void addRecords(String keyPrefix, ByteString time, List<Long> prefixes) {
+  private void addRecords(
+      String keyPrefix, ByteString time, long periodMillis, List<Long> prefixes) {
     for (int index = 0; index < prefixes.size(); index += MAX_RECORD_ID_COUNT) {
       long number = prefixes.get(index);
       while (getState().readValue(keyPrefix + Identifiers.formatHex(number)) != null) {
@@ -149,6 +165,7 @@ final class HoldingPeriods {
               .setTime(time)
               .addAllHashPrefixes(prefixes.subList(index, endIndex))
               .setFollowsReceipts(true)
+              .setPeriodMillis(periodMillis)
               .build();
       getState().writeValue(keyPrefix + Identifiers.formatHex(number), record.toByteArray());
     }
