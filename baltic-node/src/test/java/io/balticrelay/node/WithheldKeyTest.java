@@ -49,7 +49,9 @@ final class WithheldKeyTest extends OfflineChannelFixture {
   }
 
   @Test
-  @ExpectedFailure("a member that withholds a key stops the streams of a private channel")
+  @ExpectedFailure(
+      bug = "a member that withholds a key stops the streams of a private channel",
+      failurePattern = "Expecting actual: .. to contain exactly")
   void streamDeliversOtherAuthorsWhileAKeyIsWithheld() {
     assertThat(awaitResult(stream.readAvailable()))
         .extracting(message -> message.id().author())

@@ -421,7 +421,9 @@ class ReadErrorTest extends SmallStoreFixture {
   }
 
   @Test
-  @ExpectedFailure("the records from an unreadable sector on are never read again")
+  @ExpectedFailure(
+      bug = "the records from an unreadable sector on are never read again",
+      failurePattern = "expected: 4L but was: 3L")
   void recoversUnindexedTailOnceItIsReadableAgain() throws IOException {
     store.appendSingly(feed.subList(0, 1));
     Path segment = store.listSegments().getSegmentPath(0);

@@ -149,7 +149,9 @@ class TombstoneTest {
   }
 
   @Test
-  @ExpectedFailure("a retry has a new timestamp, so only its lost tombstone could identify it")
+  @ExpectedFailure(
+      bug = "a retry has a new timestamp, so only its lost tombstone could identify it",
+      failurePattern = "Expecting empty but was: .StoredMessage")
   void deliversNoOwnRetryIfBackupLacksItsTombstone() throws IOException {
     List<TestMessage> ownFeed = pruneTwoOwnPostsWithoutTombstones();
     Post retry = ownFeed.get(0).post().withHeader(ownFeed.get(2).post().header());

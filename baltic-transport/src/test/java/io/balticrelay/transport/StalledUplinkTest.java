@@ -61,7 +61,9 @@ class StalledUplinkTest {
   }
 
   @Test
-  @ExpectedFailure("A sender that never stalls takes the stalls of its peers for its own queue")
+  @ExpectedFailure(
+      bug = "A sender that never stalls takes the stalls of its peers for its own queue",
+      failurePattern = "expected: 0L")
   void capacityExpiresAfterStallsOfThePeersAlone() {
     sendFrames(5_000, 1);
 

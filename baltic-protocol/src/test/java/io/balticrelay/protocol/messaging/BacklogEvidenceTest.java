@@ -96,7 +96,9 @@ class BacklogEvidenceTest {
   }
 
   @Test
-  @ExpectedFailure("a restart makes the evidence of an unsaved side branch final")
+  @ExpectedFailure(
+      bug = "a restart makes the evidence of an unsaved side branch final",
+      failurePattern = "expected: CURRENT but was: BEHIND")
   void retractsLostSideBranchAfterARestart() {
     assertRetractsLostSideBranch(true);
   }
@@ -301,7 +303,9 @@ class BacklogEvidenceTest {
   }
 
   @Test
-  @ExpectedFailure("a false head of an absent source that has delivered is retained for an hour")
+  @ExpectedFailure(
+      bug = "a false head of an absent source that has delivered is retained for an hour",
+      failurePattern = "expected: CURRENT but was: UNKNOWN")
   void becomesCurrentAfterItsOnlySourceHasAnnouncedAFalseHeadAndLeft() {
     startSlowFetchOfSingleMessages(laptops.subList(0, 1));
     FeedPosition falseHead = new FeedPosition(new MemberId(1), 1_000, 1, 1);

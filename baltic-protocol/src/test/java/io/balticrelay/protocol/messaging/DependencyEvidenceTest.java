@@ -472,7 +472,9 @@ class DependencyEvidenceTest {
   }
 
   @Test
-  @ExpectedFailure("an own message that was recovered from one peer counts as saved")
+  @ExpectedFailure(
+      bug = "an own message that was recovered from one peer counts as saved",
+      failurePattern = "Expecting actual not to be null")
   void signsPostAfterLossOfARecoveredUnsavedMessage() {
     long postId = postAfterLossOfRecoveredMessage();
 

@@ -211,7 +211,9 @@ class HistoryFetchTest extends RetentionFleet {
   }
 
   @Test
-  @ExpectedFailure("a response below 16 kbit/s does not keep its source's offer")
+  @ExpectedFailure(
+      bug = "a response below 16 kbit/s does not keep its source's offer",
+      failurePattern = "expected: .1L, 2L, 3L, 4L, 5L")
   void takesNoFloorOfOnePeerWhileAResponseArrivesAt8KbitPerSecond() {
     assertFloorIsTakenOnlyAfterFailure(false, 120, 1_000);
   }

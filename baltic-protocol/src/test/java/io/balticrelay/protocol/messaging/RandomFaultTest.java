@@ -40,7 +40,9 @@ class RandomFaultTest {
 
   @ParameterizedTest
   @ValueSource(longs = {146, 153, 381})
-  @ExpectedFailure("a saved length or an offer of one branch makes the evidence of another final")
+  @ExpectedFailure(
+      bug = "a saved length or an offer of one branch makes the evidence of another final",
+      failurePattern = "syncState=BEHIND")
   void readerCatchesUpAfterAnUnsavedBranchIsLost(long seed) {
     convergesAndSavesEveryPendingPost(seed);
   }

@@ -34,7 +34,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** How attachments get their holders, and keep them. */
 class AttachmentSavingTest extends AttachmentFixture {
   @Test
-  @ExpectedFailure("a read error counts as damage until the next scan")
+  @ExpectedFailure(
+      bug = "a read error counts as damage until the next scan",
+      failurePattern = "expected: 300000L but was: 0L")
   void authorCountsItsCopyOnceAReadErrorHasEnded() throws IOException {
     startDevices(5);
     author.hasDiskFault = true;

@@ -15,7 +15,9 @@ class OpenHistoryBugsTest {
 
   @ParameterizedTest(name = "seed {0}: {1}")
   @CsvSource("3000043000792, unsaved")
-  @ExpectedFailure("a random history breaks a promise")
+  @ExpectedFailure(
+      bug = "a random history breaks a promise",
+      failurePattern = "but was: .\"unsaved\"=")
   void historyKeepsThePromises(long seed, String knownViolation) {
     assertNoViolation(seed, knownViolation);
   }

@@ -122,7 +122,9 @@ class PrivateDraftBarrierTest {
   }
 
   @Test
-  @ExpectedFailure("the saved post depends on a private draft that only its author has")
+  @ExpectedFailure(
+      bug = "the saved post depends on a private draft that only its author has",
+      failurePattern = "could not find .*open2")
   void deviceStreamDeliversOpenPostThatWasSavedAfterTheBarrierTimeout() {
     saveOpenPostInShortConnections();
     world.runFor(SETTLE_MILLIS);

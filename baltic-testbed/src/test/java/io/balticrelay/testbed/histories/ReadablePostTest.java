@@ -183,7 +183,9 @@ final class ReadablePostTest extends PrivateChannelFixture {
   }
 
   @Test
-  @ExpectedFailure("a stored post whose only ciphertext has a lost epoch blocks its successors")
+  @ExpectedFailure(
+      bug = "a stored post whose only ciphertext has a lost epoch blocks its successors",
+      failurePattern = "Incomplete.> to be completed")
   void postIsSavedAfterAStoredCiphertextWhoseEpochIsLost() throws IOException {
     addMember(member);
     addMember(newcomer);

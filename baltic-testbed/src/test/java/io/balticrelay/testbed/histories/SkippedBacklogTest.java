@@ -118,7 +118,9 @@ class SkippedBacklogTest {
   }
 
   @Test
-  @ExpectedFailure("without the hash of its offset, a cursor looks like one from before a restore")
+  @ExpectedFailure(
+      bug = "without the hash of its offset, a cursor looks like one from before a restore",
+      failurePattern = "to start with: .-1L")
   void reportsEvictionToReaderThatLagsFarBehind() {
     postMessages(1, PAYLOAD_BYTES);
     Cursor cursor =

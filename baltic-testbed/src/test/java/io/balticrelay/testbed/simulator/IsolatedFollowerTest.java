@@ -69,7 +69,9 @@ class IsolatedFollowerTest {
 
   /** No reply distinguishes this from {@link #isNotCaughtUpWhileItCannotFindOrReachACarrier}. */
   @Test
-  @ExpectedFailure("only a directory's reply shows that no other carrier is online")
+  @ExpectedFailure(
+      bug = "only a directory's reply shows that no other carrier is online",
+      failurePattern = "isCaughtUp. Expecting value to be true")
   void onlyFollowerIsCaughtUpWithoutADirectoryReply() {
     scenario.addOnline(1, phone, Event.Disk.INTACT);
     try (Simulation simulation = createSimulation(scenario)) {

@@ -62,13 +62,17 @@ class SiteReturnTest {
   }
 
   @Test
-  @ExpectedFailure("after the LAN entry's timeout, the members of a site confirm one another")
+  @ExpectedFailure(
+      bug = "after the LAN entry's timeout, the members of a site confirm one another",
+      failurePattern = "which is caught up at .* expected: 10L")
   void isNotCaughtUpBeforeAComparisonThatFollowsTheEntryTimeout() {
     isNotCaughtUpBeforeTheOnlyDistantLinkIsCompared(0, 45);
   }
 
   @Test
-  @ExpectedFailure("a shortage of CPU time extends the LAN entry to 5 minutes")
+  @ExpectedFailure(
+      bug = "a shortage of CPU time extends the LAN entry to 5 minutes",
+      failurePattern = "d[0-9]+. Expecting value to be true")
   void isCaughtUpAtASiteWithoutAnUplinkDespiteStalls() {
     scenario.addPartition(0, 100, phones);
     try (Simulation simulation = createSimulation(scenario)) {

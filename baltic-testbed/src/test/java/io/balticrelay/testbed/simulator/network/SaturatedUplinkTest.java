@@ -39,7 +39,9 @@ class SaturatedUplinkTest {
 
   /** The downlink needs 34 s for this backlog. */
   @Test
-  @ExpectedFailure("the reorder buffer limits a path with a round trip of seconds to 13 Mbit/s")
+  @ExpectedFailure(
+      bug = "the reorder buffer limits a path with a round trip of seconds to 13 Mbit/s",
+      failurePattern = "expected: 80000L")
   void catchesUpOnALargeBacklogWithinSixtySeconds() {
     assertCatchesUp(0, NatType.CONE, 80_000);
   }
