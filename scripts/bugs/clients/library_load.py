@@ -3,7 +3,7 @@
 
 Four nodes post over HTTP to three channels, and are killed, paused and disconnected. The application changes its channels' options, syncs, evicts,
 posts, reads pages, closes, aborts and is killed, while its readers resume from stored cursors. The script checks streams, pages, syncs and events.
-The violation "page gains" is order/complete_page_gains_message.
+The report "page gains" breaks a promise only if those posts were in reach; see order/late_post_joins_complete_page.
 """
 
 from __future__ import annotations

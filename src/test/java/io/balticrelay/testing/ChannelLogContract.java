@@ -146,7 +146,7 @@ public abstract class ChannelLogContract {
     appendRanges(oldest, newest, middle);
 
     List<FeedPosition> positions =
-        awaitResult(callback -> getLog().findNewestMessages(null, 2, callback));
+        awaitResult(callback -> getLog().findNewestMessages(null, 2, Long.MAX_VALUE, callback));
 
     assertThat(positions).containsExactly(newest.getEnd(), middle.getEnd());
   }

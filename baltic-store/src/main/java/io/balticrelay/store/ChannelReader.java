@@ -269,6 +269,32 @@ public final class ChannelReader {
   }
 
   /**
+   * Like {@link #readHistory}, and applies {@link #hasDeliveredPost} to {@code candidates} in the
+   * same view of the index, so that no append or eviction falls between the two.
+   */
+  public ComparedPage compareHistory(
+      @Nullable ConversationPosition before,
+      int maxCount,
+      int maxPayloadBytes,
+      List<StoredMessage> candidates) {
+    return readLog(
+        (log, end, records) -> {
+          List<StoredMessage> delivered = new ArrayList<>();
+          for (StoredMessage candidate : candidates) {
+            if (hasDeliveredPost(records.getView(), end, candidate.author(), candidate.postId())) {
+              delivered.add(candidate);
+            }
+          }
+          return new ComparedPage(
+              new HistoryReader(log, records).readPage(before, maxCount, maxPayloadBytes),
+              delivered);
+        });
+  }
+
+  /** A page, and the candidates whose posts the log had when the page was read. */
+  public record ComparedPage(HistoryPage page, List<StoredMessage> deliveredCandidates) {}
+
+  /**
    * Returns whether the message at {@code offset} is the post {@code postId} of {@code author}. For
    * a damaged or pruned message, only half of the post id is compared, if the log still has that.
    */
@@ -556,17 +582,18 @@ public final class ChannelReader {
    * then does {@link #readHistory} return that post.
    */
   public boolean hasDeliveredPost(MemberId author, long postId) {
-    return readLog(
-        (log, end, records) -> {
-          IndexView view = records.getView();
-          for (PostRow row : view.findPosts(author.value(), postId, postId)) {
-            if (row.position() < end.position()
-                && view.getExtent(row.author(), row.branch(), row.sequence()).isDelivered()) {
-              return true;
-            }
-          }
-          return false;
-        });
+    return readLog((log, end, records) -> hasDeliveredPost(records.getView(), end, author, postId));
+  }
+
+  private static boolean hasDeliveredPost(
+      IndexView view, LogPrefix end, MemberId author, long postId) throws IOException {
+    for (PostRow row : view.findPosts(author.value(), postId, postId)) {
+      if (row.position() < end.position()
+          && view.getExtent(row.author(), row.branch(), row.sequence()).isDelivered()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns whether retention has removed {@code post} of {@code author} from this log. */

@@ -126,7 +126,7 @@ class ForkTest extends SmallStoreFixture {
     assertThat(store.syncStore()).isNull();
 
     List<FeedPosition> positions = new ArrayList<>();
-    store.getLog().findNewestMessages(null, 2, positions::addAll);
+    store.getLog().findNewestMessages(null, 2, Long.MAX_VALUE, positions::addAll);
     assertThat(store.syncStore()).isNull();
 
     assertThat(positions).containsExactly(other.getPosition(), early.getPosition());

@@ -30,7 +30,6 @@ import io.balticrelay.node.internal.privacy.OwnChannelNames;
 import io.balticrelay.node.internal.privacy.PrivateChannel;
 import io.balticrelay.node.internal.roster.AuthorityStatements;
 import io.balticrelay.node.internal.state.FollowedChannels;
-import io.balticrelay.node.internal.stream.HistoryReader;
 import io.balticrelay.protocol.attachment.AttachmentService;
 import io.balticrelay.protocol.channel.Statement;
 import io.balticrelay.protocol.identity.ChannelId;
@@ -206,8 +205,8 @@ public final class DefaultBalticNode extends BalticNode {
   @Override
   public CompletableFuture<History> readHistory(String channel, HistoryQuery query) {
     return futures.publishResult(
-        new HistoryReader(engine.services, engine.messageFactory)
-            .readHistory(resolveName(channel), Objects.requireNonNull(query, "query")));
+        engine.historyReader.readHistory(
+            resolveName(channel), Objects.requireNonNull(query, "query")));
   }
 
   @Override

@@ -25,6 +25,7 @@ import io.balticrelay.node.internal.state.IncompleteChannels;
 import io.balticrelay.node.internal.state.NodeServices;
 import io.balticrelay.node.internal.state.RevocationFile;
 import io.balticrelay.node.internal.stream.DeviceStream;
+import io.balticrelay.node.internal.stream.HistoryReader;
 import io.balticrelay.node.internal.stream.MessageFactory;
 import io.balticrelay.node.internal.stream.Releases;
 import io.balticrelay.node.internal.stream.ServedOffsets;
@@ -89,6 +90,7 @@ public final class NodeEngine implements PrivacyHost {
   final StoreMonitor storeMonitor;
   final DiskReads diskReads;
   final MessageFactory messageFactory;
+  final HistoryReader historyReader;
   final AuthorNames authorNames;
   public final PrivateChannels privateChannels;
   public final EventLoopScheduler scheduler;
@@ -253,6 +255,7 @@ public final class NodeEngine implements PrivacyHost {
     servedOffsets = new ServedOffsets(settings.dataDirectory, store);
     messageFactory =
         new MessageFactory(revocations::isRevoked, authorNames, privateChannels, servedOffsets);
+    historyReader = new HistoryReader(services, messageFactory);
     releases = new Releases(protocol.getMessaging(), calls);
     deviceStream =
         new DeviceStream(

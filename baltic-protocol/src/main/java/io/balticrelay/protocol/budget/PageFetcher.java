@@ -19,17 +19,22 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
+import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
-import java.util.TreeSet;
+import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches pages of history from a channel's peers. Their messages are verified, and never stored. A
- * current holder is asked first. Another peer is added while no response arrives.
+ * current holder is asked first. Another peer is added while no bytes arrive.
  */
 public final class PageFetcher {
   /** Above the ids of the catch-up's requests, which share the response frame. */
@@ -40,43 +45,58 @@ public final class PageFetcher {
   /** The silence after which a further peer is asked, and one that is no holder may be. */
   private static final int HEDGE_MILLIS = 1_500;
 
-  /** The silence after which a fetch fails. */
+  /** The silence after which a read fails. */
   private static final int TIMEOUT_MILLIS = 5_000;
+
+  /**
+   * The largest frame needs this long at 16 kbit/s. A request without a frame for longer is silent,
+   * whatever else its link carries.
+   */
+  private static final int MAX_FRAME_MILLIS = 120_000;
+
+  /** For this long after a timeout, a read of an older page waits only if a peer can be asked. */
+  private static final int CONTINUATION_MILLIS = 1_000;
 
   /** Further pages wait for their turn, so that a reader cannot fill a peer's queue. */
   private static final int MAX_RUNNING_COUNT = 4;
 
-  private static final Comparator<ChannelPeer> SOURCE_ORDER =
-      Comparator.comparing((ChannelPeer peer) -> !isCurrentHolder(peer))
-          .thenComparing(peer -> peer.getLink().getNeighbor().isRelayed())
+  private static final Comparator<ChannelPeer> PATH_ORDER =
+      Comparator.comparing((ChannelPeer peer) -> peer.getLink().getNeighbor().isRelayed())
           .thenComparing(peer -> !peer.getLink().isLaptop())
           .thenComparingInt(peer -> peer.getLink().getNeighbor().getRoundTripMillis());
 
   private final Channel channel;
   private final NodeContext context;
   private final Timer timer;
-  private final List<Fetch> fetches = new ArrayList<>(0);
-  private final Map<Long, Request> requests = new HashMap<>();
+
+  /** The running fetches, and then the queued ones. */
+  private final Map<PageQuery, Fetch> fetches = new LinkedHashMap<>(0);
+
+  private final Map<Long, Request> requests = new LinkedHashMap<>(0);
   private long nextRequestId = FIRST_REQUEST_ID;
+  private long continuationEndMillis = Long.MIN_VALUE;
 
+  /** A call of {@link #fetchPage}. Only a request from {@code minRequestId} on is new enough. */
+  private record Read(long startMillis, long minRequestId, Consumer<@Nullable PeerPage> callback) {}
+
+  /** The reads of one page, which share their requests. */
   private static final class Fetch {
-    final @Nullable ConversationPosition before;
-    final int messageCount;
-    final Consumer<@Nullable PeerPage> callback;
-    final Set<ChannelPeer> queriedPeers = new HashSet<>();
+    final PageQuery query;
+    final List<Read> reads = new ArrayList<>(1);
 
-    /** The start, or the last part of a response. */
+    /** When each peer was last asked, apart from a first request that it refused as metered. */
+    final Map<ChannelPeer, Long> requestMillisByPeer = new HashMap<>();
+
+    final Set<ChannelPeer> meteredPeers = new HashSet<>();
+
+    /** The start, or the last arrival of bytes for this fetch or for one that it waits behind. */
     long progressMillis;
 
     long nextRequestMillis;
 
-    Fetch(
-        @Nullable ConversationPosition before,
-        int messageCount,
-        Consumer<@Nullable PeerPage> callback) {
-      this.before = before;
-      this.messageCount = messageCount;
-      this.callback = callback;
+    Fetch(PageQuery query, long startMillis) {
+      this.query = query;
+      progressMillis = startMillis;
     }
   }
 
@@ -88,11 +108,19 @@ public final class PageFetcher {
     Set<Long> pageHashes = Set.of();
     int receivedCount;
     boolean hasEnded;
+    long pendingBulkBytes;
 
-    Request(Fetch fetch, ChannelPeer peer) {
+    // The time of sending, or else of the last frame, and of the last arrival of bytes.
+    long frameMillis;
+    long arrivalMillis;
+
+    Request(Fetch fetch, ChannelPeer peer, long sentMillis) {
       this.fetch = fetch;
       this.peer = peer;
       isToCurrentHolder = isCurrentHolder(peer);
+      pendingBulkBytes = getPendingBulkBytes(peer);
+      frameMillis = sentMillis;
+      arrivalMillis = sentMillis;
     }
   }
 
@@ -106,55 +134,104 @@ public final class PageFetcher {
     return peer.isHolder() && peer.isCaughtUp();
   }
 
+  private static long getPendingBulkBytes(ChannelPeer peer) {
+    return peer.getLink().getNeighbor().getPathStatistics().pendingBulkBytes();
+  }
+
   /**
-   * Fetches up to {@code messageCount} messages that precede {@code before}, or the newest ones.
+   * Fetches the page of {@code query}.
    *
-   * @param callback gets null if no peer has answered
+   * @param callback gets null if the device is offline, or if no peer has answered
    */
-  public void fetchPage(
-      @Nullable ConversationPosition before,
-      int messageCount,
-      Consumer<@Nullable PeerPage> callback) {
-    Fetch fetch =
-        new Fetch(before, Math.min(messageCount, PreviewRequestFrame.MAX_PAGE_COUNT), callback);
-    fetch.progressMillis = context.getTimeMillis();
-    fetches.add(fetch);
+  public void fetchPage(PageQuery query, Consumer<@Nullable PeerPage> callback) {
+    long nowMillis = context.getTimeMillis();
+    if (query.before() != null
+        && nowMillis < continuationEndMillis
+        && channel.countPeers(peer -> isSource(peer, true)) == 0) {
+      // A page that is read in parts has one timeout for all of them.
+      continuationEndMillis = nowMillis + CONTINUATION_MILLIS;
+      context.getOverlay().requestLink(channel.getId());
+      callback.accept(null);
+      return;
+    }
+    Fetch fetch = fetches.computeIfAbsent(query, unused -> new Fetch(query, nowMillis));
+    fetch.reads.add(new Read(nowMillis, nextRequestId, callback));
     advanceFetches();
   }
 
   private void advanceFetches() {
     long nowMillis = context.getTimeMillis();
+    new ArrayList<>(requests.keySet()).forEach(this::pollRequest);
+    List<Read> failedReads = new ArrayList<>(0);
     int runningCount = 0;
-    for (Fetch fetch : new ArrayList<>(fetches)) {
-      if (++runningCount > MAX_RUNNING_COUNT && !context.getLinks().isEmpty()) {
-        fetch.progressMillis = nowMillis;
-      } else if (context.getLinks().isEmpty()
-          || nowMillis - fetch.progressMillis >= TIMEOUT_MILLIS) {
-        finishFetch(fetch, null);
-      } else if (nowMillis >= fetch.nextRequestMillis) {
-        sendRequest(fetch, nowMillis - fetch.progressMillis >= HEDGE_MILLIS);
+    for (Fetch fetch : new ArrayList<>(fetches.values())) {
+      failedReads.addAll(
+          removeReads(
+              fetch,
+              read ->
+                  context.getOverlay().isOffline()
+                      || nowMillis - Math.max(read.startMillis(), fetch.progressMillis)
+                          >= TIMEOUT_MILLIS));
+      if (fetch.reads.isEmpty()) {
+        removeFetch(fetch);
+      } else if (++runningCount <= MAX_RUNNING_COUNT && nowMillis >= fetch.nextRequestMillis) {
+        sendRequest(fetch);
       }
     }
     if (!fetches.isEmpty()) {
       timer.scheduleWithin(POLL_MILLIS);
     }
+    if (!failedReads.isEmpty() && !context.getOverlay().isOffline()) {
+      continuationEndMillis = nowMillis + CONTINUATION_MILLIS;
+    }
+    failedReads.forEach(read -> read.callback().accept(null));
   }
 
-  private void sendRequest(Fetch fetch, boolean acceptsAnyPeer) {
-    List<ChannelPeer> peers = new ArrayList<>(channel.getPeers());
-    peers.removeIf(
-        peer ->
-            fetch.queriedPeers.contains(peer)
-                || peer.getLink().getNeighbor().isSuspected()
-                || !(isCurrentHolder(peer) || (acceptsAnyPeer && !peer.isOnDemand())));
-    if (peers.isEmpty()) {
+  /** Counts the bytes of incomplete frames as progress, and ends a silent request. */
+  private void pollRequest(long requestId) {
+    Request request = Objects.requireNonNull(requests.get(requestId));
+    long nowMillis = context.getTimeMillis();
+    long previousBytes = request.pendingBulkBytes;
+    if (request.hasEnded) {
+      recordProgress(request); // Only the verification remains.
+      return;
+    } else if (!request.peer.isOpen() || nowMillis - request.arrivalMillis >= TIMEOUT_MILLIS) {
+      failRequest(requestId);
+      return;
+    }
+    request.pendingBulkBytes = getPendingBulkBytes(request.peer);
+    if (request.pendingBulkBytes != previousBytes
+        && nowMillis - request.frameMillis < MAX_FRAME_MILLIS) {
+      recordProgress(request);
+    }
+  }
+
+  private void recordProgress(Request request) {
+    long nowMillis = context.getTimeMillis();
+    request.arrivalMillis = nowMillis;
+    request.fetch.progressMillis = nowMillis;
+    request.fetch.nextRequestMillis = nowMillis + HEDGE_MILLIS;
+    fetches.values().stream()
+        .skip(MAX_RUNNING_COUNT)
+        .forEach(fetch -> fetch.progressMillis = nowMillis);
+    context.getOverlay().retainLink(request.peer.getLink().getNeighbor());
+  }
+
+  private static boolean isSource(ChannelPeer peer, boolean acceptsAnyPeer) {
+    return !peer.getLink().getNeighbor().isSuspected()
+        && (isCurrentHolder(peer) || (acceptsAnyPeer && !peer.isOnDemand()));
+  }
+
+  private void sendRequest(Fetch fetch) {
+    long nowMillis = context.getTimeMillis();
+    ChannelPeer peer = selectSource(fetch);
+    if (peer == null) {
       context.getOverlay().requestLink(channel.getId());
       return;
     }
-    ChannelPeer peer = Collections.min(peers, SOURCE_ORDER);
-    fetch.queriedPeers.add(peer);
-    fetch.nextRequestMillis = context.getTimeMillis() + HEDGE_MILLIS;
-    requests.put(nextRequestId, new Request(fetch, peer));
+    fetch.requestMillisByPeer.put(peer, nowMillis);
+    fetch.nextRequestMillis = nowMillis + HEDGE_MILLIS;
+    requests.put(nextRequestId, new Request(fetch, peer, nowMillis));
     context.getOverlay().retainLink(peer.getLink().getNeighbor());
     peer.sendFrame(
         new PreviewRequestFrame(
@@ -163,8 +240,45 @@ public final class PageFetcher {
             context.getCompressor().isAvailable(),
             0,
             null,
-            fetch.messageCount,
-            fetch.before));
+            fetch.query.messageCount(),
+            fetch.query.before(),
+            fetch.query.maxBytes(),
+            fetch.meteredPeers.contains(peer)));
+  }
+
+  /** Asks each peer before it asks any again. A metered one is spared while another may link. */
+  private @Nullable ChannelPeer selectSource(Fetch fetch) {
+    long nowMillis = context.getTimeMillis();
+    boolean acceptsAnyPeer = nowMillis - fetch.progressMillis >= HEDGE_MILLIS;
+    fetch.requestMillisByPeer.keySet().removeIf(peer -> !peer.isOpen());
+    fetch.meteredPeers.removeIf(peer -> !peer.isOpen());
+    ToLongFunction<ChannelPeer> lastRequestMillis =
+        peer -> fetch.requestMillisByPeer.getOrDefault(peer, Long.MIN_VALUE);
+    List<ChannelPeer> peers = new ArrayList<>(channel.getPeers());
+    peers.removeIf(
+        peer ->
+            !isSource(peer, acceptsAnyPeer)
+                || lastRequestMillis.applyAsLong(peer) > nowMillis - HEDGE_MILLIS);
+    requests.values().stream()
+        .filter(request -> request.fetch == fetch)
+        .forEach(request -> peers.remove(request.peer));
+    if (!acceptsAnyPeer && context.getOverlay().hasUnlinkedCarrier(channel.getId())) {
+      peers.removeAll(fetch.meteredPeers);
+    }
+    if (peers.isEmpty()) {
+      return null;
+    }
+    ChannelPeer source =
+        Collections.min(
+            peers,
+            Comparator.comparingLong(lastRequestMillis)
+                .thenComparing(peer -> !isCurrentHolder(peer))
+                .thenComparing(fetch.meteredPeers::contains)
+                .thenComparing(PATH_ORDER));
+    if (fetch.requestMillisByPeer.containsKey(source)) {
+      context.getOverlay().requestLink(channel.getId());
+    }
+    return source;
   }
 
   /** Takes an uncompressed {@code response}. Returns false if it answers no request for a page. */
@@ -179,13 +293,17 @@ public final class PageFetcher {
   private void receiveRanges(Request request, ResponseFrame response) {
     long requestId = response.requestId();
     request.receivedCount += response.ranges().size();
-    if (request.receivedCount > request.fetch.messageCount
+    if (response.spanStatuses().contains(ResponseFrame.Status.METERED)
+        && request.fetch.meteredPeers.add(request.peer)) {
+      request.fetch.requestMillisByPeer.remove(request.peer);
+    }
+    if (request.receivedCount > request.fetch.query.messageCount()
         || response.spanStatuses().stream().anyMatch(status -> status != ResponseFrame.Status.OK)) {
       failRequest(requestId);
       return;
     } else if (!response.ranges().isEmpty()) {
-      request.fetch.progressMillis = context.getTimeMillis();
-      request.fetch.nextRequestMillis = context.getTimeMillis() + HEDGE_MILLIS;
+      request.frameMillis = context.getTimeMillis();
+      recordProgress(request);
     }
     request.hasEnded = response.isLast();
     request.pageHashes = new HashSet<>(response.pageHashes());
@@ -216,7 +334,12 @@ public final class PageFetcher {
   private void failRequest(long requestId) {
     Request request = requests.remove(requestId);
     if (request != null) {
-      request.fetch.nextRequestMillis = 0;
+      if (requests.values().stream()
+          .noneMatch(
+              other ->
+                  other.fetch == request.fetch && other.arrivalMillis > request.arrivalMillis)) {
+        request.fetch.nextRequestMillis = 0;
+      }
       timer.scheduleWithin(0);
     }
   }
@@ -224,7 +347,17 @@ public final class PageFetcher {
   private void finishIfVerified(long requestId) {
     Request request = requests.get(requestId);
     if (request != null && request.hasEnded && request.ranges.size() == request.receivedCount) {
-      finishFetch(request.fetch, createPage(request));
+      PeerPage page = createPage(request);
+      Fetch fetch = request.fetch;
+      List<Read> reads = removeReads(fetch, read -> read.minRequestId() <= requestId);
+      recordProgress(request);
+      removeFetch(fetch);
+      if (!fetch.reads.isEmpty()) {
+        Fetch next = new Fetch(fetch.query, context.getTimeMillis());
+        next.reads.addAll(fetch.reads);
+        fetches.put(next.query, next);
+      }
+      reads.forEach(read -> read.callback().accept(page));
     }
   }
 
@@ -233,7 +366,7 @@ public final class PageFetcher {
    * complete.
    */
   private PeerPage createPage(Request request) {
-    NavigableSet<ConversationPosition> positions = new TreeSet<>();
+    NavigableMap<ConversationPosition, Integer> sizes = new TreeMap<>();
     for (VerifiedRange verified : request.ranges) {
       MessageRange range = verified.range();
       for (int index = 0; index < range.posts().size(); index++) {
@@ -241,34 +374,51 @@ public final class PageFetcher {
         channel.getClock().observeHeader(header);
         Hash hash = verified.hashes().get(index);
         if (request.pageHashes.contains(hash.word0())) {
-          positions.add(
-              ConversationPosition.of(range.author(), range.firstSequence() + index, header, hash));
+          sizes.put(
+              ConversationPosition.of(range.author(), range.firstSequence() + index, header, hash),
+              range.posts().get(index).getMaxMessageBytes());
         }
       }
     }
-    ConversationPosition before = request.fetch.before;
-    List<ConversationPosition> page =
-        new ArrayList<>(
-            (before == null ? positions : positions.headSet(before, false)).descendingSet());
-    int count = Math.min(page.size(), request.fetch.messageCount);
-    boolean isTimed = count == 0 || page.get(count - 1).clock() > 0;
+    PageQuery query = request.fetch.query;
+    ConversationPosition before = query.before();
+    ConversationPosition oldest = null;
+    int messageCount = 0;
+    long byteCount = 0;
+    for (Map.Entry<ConversationPosition, Integer> entry :
+        (before == null ? sizes : sizes.headMap(before, false)).descendingMap().entrySet()) {
+      if (messageCount < query.messageCount()) {
+        oldest = entry.getKey();
+        messageCount++;
+        byteCount += entry.getValue();
+      }
+    }
+    boolean isFull = messageCount == query.messageCount() || byteCount >= query.maxBytes();
+    boolean isTimed = oldest == null || oldest.clock() > 0;
     return new PeerPage(
         request.ranges,
-        positions,
-        isTimed && count == request.fetch.messageCount ? page.get(count - 1) : null,
+        sizes.keySet(),
+        isTimed && isFull ? oldest : null,
         isTimed && request.isToCurrentHolder && isCurrentHolder(request.peer));
   }
 
-  private void finishFetch(Fetch fetch, @Nullable PeerPage page) {
-    if (fetches.remove(fetch)) {
-      requests.values().removeIf(request -> request.fetch == fetch);
-      fetch.callback.accept(page);
-    }
+  private static List<Read> removeReads(Fetch fetch, Predicate<Read> condition) {
+    List<Read> reads = fetch.reads.stream().filter(condition).collect(Collectors.toList());
+    fetch.reads.removeIf(condition);
+    return reads;
   }
 
-  /** Fails the running fetches. */
+  private void removeFetch(Fetch fetch) {
+    fetches.remove(fetch.query);
+    requests.values().removeIf(request -> request.fetch == fetch);
+  }
+
+  /** Fails all reads. */
   public void close() {
     timer.cancel();
-    new ArrayList<>(fetches).forEach(fetch -> finishFetch(fetch, null));
+    for (Fetch fetch : new ArrayList<>(fetches.values())) {
+      removeFetch(fetch);
+      fetch.reads.forEach(read -> read.callback().accept(null));
+    }
   }
 }

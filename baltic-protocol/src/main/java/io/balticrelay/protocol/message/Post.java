@@ -125,6 +125,11 @@ public record Post(long id, @Nullable MessageHeader header, ByteBuffer payload) 
     return false;
   }
 
+  /** Returns the size of the payload, and an upper bound on that of the header. */
+  public int getMaxMessageBytes() {
+    return payload.remaining() + getHeaderBytes();
+  }
+
   /** Returns the bytes that count towards {@link MessageRange#MAX_HEADER_BYTES}. */
   public int getHeaderBytes() {
     return header == null ? 0 : header.getMaxEncodedBytes();

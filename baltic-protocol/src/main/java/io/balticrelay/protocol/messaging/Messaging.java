@@ -1,6 +1,7 @@
 package io.balticrelay.protocol.messaging;
 
 import io.balticrelay.protocol.budget.PageFetcher;
+import io.balticrelay.protocol.budget.PageQuery;
 import io.balticrelay.protocol.budget.PeerPage;
 import io.balticrelay.protocol.channel.FetchPriority;
 import io.balticrelay.protocol.channel.PrivacyPolicy;
@@ -9,7 +10,6 @@ import io.balticrelay.protocol.channel.StatementSet;
 import io.balticrelay.protocol.channel.SyncState;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
-import io.balticrelay.protocol.message.ConversationPosition;
 import io.balticrelay.protocol.message.Dependency;
 import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.message.VerifiedRange;
@@ -185,11 +185,7 @@ public interface Messaging {
   boolean deleteMessages(ChannelId channel);
 
   /** Applies {@link PageFetcher#fetchPage} to a followed channel. */
-  void fetchPage(
-      ChannelId channel,
-      @Nullable ConversationPosition before,
-      int messageCount,
-      Consumer<@Nullable PeerPage> callback);
+  void fetchPage(ChannelId channel, PageQuery query, Consumer<@Nullable PeerPage> callback);
 
   /**
    * Until the process ends, pauses all channels, acknowledges nothing, and has three other members

@@ -230,13 +230,15 @@ public interface ChannelLog {
 
   /**
    * Finds the last {@code maxCount} messages that precede {@code before} in conversation order,
-   * newest first.
+   * newest first. It stops after the one with which {@link Post#getMaxMessageBytes} sums to {@code
+   * maxBytes}.
    *
    * @param callback runs later on the protocol thread, with null after a failed read
    */
   void findNewestMessages(
       @Nullable ConversationPosition before,
       int maxCount,
+      long maxBytes,
       Consumer<@Nullable List<FeedPosition>> callback);
 
   /**

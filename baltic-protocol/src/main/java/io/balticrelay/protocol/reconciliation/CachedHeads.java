@@ -72,7 +72,7 @@ final class CachedHeads {
       retained.forEach(range -> rangesByAuthor.put(range.author(), range));
     }
     if (log.getMessageCount() > 0) {
-      log.findNewestMessages(null, MAX_FEED_COUNT, this::loadMessages);
+      log.findNewestMessages(null, MAX_FEED_COUNT, Long.MAX_VALUE, this::loadMessages);
     }
   }
 

@@ -4,6 +4,7 @@ import io.balticrelay.protocol.channel.ChannelFrame;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.message.ConversationPosition;
 import io.balticrelay.protocol.message.FeedPosition;
+import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.wire.FrameTypes;
 import io.balticrelay.protocol.wire.MalformedDataException;
 import io.balticrelay.protocol.wire.WireReader;
@@ -20,6 +21,10 @@ import org.jspecify.annotations.Nullable;
  *     #MESSAGE_COUNT} messages on the bulk lane
  * @param pageCount 0, or the size of a page of history to send instead, which ends at {@code
  *     before}
+ * @param pageBytes 0, or a limit: the response's oldest message is the one with which the sum of
+ *     {@link Post#getMaxMessageBytes} reaches it. That sum tells the sender that older messages may
+ *     exist
+ * @param isFallback whether the sender has found no unmetered source
  */
 public record PreviewRequestFrame(
     ChannelId channel,
@@ -28,7 +33,9 @@ public record PreviewRequestFrame(
     long afterClock,
     @Nullable FeedPosition head,
     int pageCount,
-    @Nullable ConversationPosition before)
+    @Nullable ConversationPosition before,
+    int pageBytes,
+    boolean isFallback)
     implements ChannelFrame {
   /** A page of 50 messages, and a margin for those posted while the device was joining. */
   public static final int MESSAGE_COUNT = 72;
@@ -45,7 +52,9 @@ public record PreviewRequestFrame(
         proto.getAfterClock(),
         heads.isEmpty() ? null : heads.get(0),
         WireReader.requireCount("page_count", proto.getPageCount(), MAX_PAGE_COUNT),
-        proto.getBefore().isEmpty() ? null : parsePosition(proto.getBefore()));
+        proto.getBefore().isEmpty() ? null : parsePosition(proto.getBefore()),
+        WireReader.requireCount("page_bytes", proto.getPageBytes(), Integer.MAX_VALUE),
+        proto.getIsFallback());
   }
 
   private static ConversationPosition parsePosition(String text) {
@@ -69,6 +78,8 @@ public record PreviewRequestFrame(
             .setAcceptsZstd(acceptsCompression)
             .setAfterClock(afterClock)
             .setPageCount(pageCount)
+            .setPageBytes(pageBytes)
+            .setIsFallback(isFallback)
             .setBefore(before == null ? "" : before.toString())
             .setHead(FeedPosition.encodeList(head == null ? List.of() : List.of(head)))
             .build());

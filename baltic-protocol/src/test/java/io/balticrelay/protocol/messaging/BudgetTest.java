@@ -3,6 +3,7 @@ package io.balticrelay.protocol.messaging;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.balticrelay.protocol.broadcast.GossipFrame;
+import io.balticrelay.protocol.budget.PageQuery;
 import io.balticrelay.protocol.budget.PeerPage;
 import io.balticrelay.protocol.channel.FetchPriority;
 import io.balticrelay.protocol.identity.DeviceClass;
@@ -373,7 +374,9 @@ class BudgetTest extends RetentionFleet {
     linkPhone(cache, laptops);
     postMessages(30);
     FakeDevice phone = addOnDemandPhone();
+    phone.isOffline = true;
     assertThat(fetchPage(phone, null, 0)).isNull();
+    phone.isOffline = false;
     linkPhone(phone, List.of(cache));
 
     PeerPage page = fetchPage(phone, null, 2_000);
@@ -384,7 +387,7 @@ class BudgetTest extends RetentionFleet {
 
   private PeerPage fetchPage(FakeDevice phone, ConversationPosition before, int timeoutMillis) {
     List<PeerPage> pages = new ArrayList<>();
-    phone.service.fetchPage(CHANNEL, before, 3, pages::add);
+    phone.service.fetchPage(CHANNEL, new PageQuery(before, 3, Integer.MAX_VALUE), pages::add);
     fleet.advanceTime(timeoutMillis);
     assertThat(pages).hasSize(1);
     return pages.get(0);

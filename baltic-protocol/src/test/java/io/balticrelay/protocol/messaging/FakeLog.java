@@ -448,14 +448,22 @@ final class FakeLog implements ChannelLog {
 
   @Override
   public void findNewestMessages(
-      ConversationPosition before, int maxCount, Consumer<List<FeedPosition>> callback) {
-    List<FeedPosition> positions =
+      ConversationPosition before,
+      int maxCount,
+      long maxBytes,
+      Consumer<List<FeedPosition>> callback) {
+    List<Message> newest =
         messages.values().stream()
             .filter(message -> before == null || message.getOrder().compareTo(before) < 0)
             .sorted(Comparator.comparing(Message::getOrder).reversed())
             .limit(maxCount)
-            .map(message -> message.position)
             .toList();
+    List<FeedPosition> positions = new ArrayList<>();
+    long byteCount = 0;
+    for (int index = 0; index < newest.size() && byteCount < maxBytes; index++) {
+      positions.add(newest.get(index).position);
+      byteCount += newest.get(index).post.getMaxMessageBytes();
+    }
     callbackExecutor.execute(() -> callback.accept(positions));
   }
 

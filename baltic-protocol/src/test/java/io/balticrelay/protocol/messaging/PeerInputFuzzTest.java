@@ -10,6 +10,7 @@ import io.balticrelay.protocol.membership.Membership;
 import io.balticrelay.protocol.message.FeedPosition;
 import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.port.StoreException;
+import io.balticrelay.protocol.reconciliation.PreviewRequestFrame;
 import io.balticrelay.protocol.wire.Frame;
 import io.balticrelay.protocol.wire.FrameTypes;
 import io.balticrelay.protocol.wire.MalformedDataException;
@@ -38,6 +39,9 @@ class PeerInputFuzzTest {
       frames.add(bytes);
     }
     frames.add(LinkedPair.encodeFrame(IndirectSourceTest.createFalseReport()));
+    frames.add(
+        LinkedPair.encodeFrame(
+            new PreviewRequestFrame(FakeFleet.CHANNEL, 1, true, 0, null, 50, null, 1_000, true)));
     return addMutations(frames);
   }
 

@@ -425,10 +425,11 @@ public final class DiskChannelLog implements ChannelLog, Syncable, Closeable {
   public void findNewestMessages(
       @Nullable ConversationPosition before,
       int maxCount,
+      long maxBytes,
       Consumer<@Nullable List<FeedPosition>> callback) {
     readInBackground(
         (current, records) ->
-            new HistoryReader(current, records).findNewestPositions(before, maxCount),
+            new HistoryReader(current, records).findNewestPositions(before, maxCount, maxBytes),
         callback);
   }
 

@@ -91,7 +91,8 @@ public final class HistoryReader {
 
   /** Omits a post's later copies, as {@link #readPage} does. Returns null after damage. */
   @Nullable List<FeedPosition> findNewestPositions(
-      @Nullable ConversationPosition before, int maxCount) throws IOException {
+      @Nullable ConversationPosition before, int maxCount, long maxBytes) throws IOException {
+    long byteCount = 0;
     Set<FeedPosition> positions = new LinkedHashSet<>();
     for (ConversationPosition next = before; positions.size() < maxCount; ) {
       List<OrderRow> rows = view.findNewest(next, maxCount - positions.size(), endPosition);
@@ -105,8 +106,11 @@ public final class HistoryReader {
           return null;
         }
         next = row.toConversationPosition();
-        if (!hasEarlierCopy(message, extent, next)) {
-          positions.add(message.getPosition());
+        if (!hasEarlierCopy(message, extent, next) && positions.add(message.getPosition())) {
+          byteCount += message.getPost().getMaxMessageBytes();
+          if (byteCount >= maxBytes) {
+            return new ArrayList<>(positions);
+          }
         }
       }
     }

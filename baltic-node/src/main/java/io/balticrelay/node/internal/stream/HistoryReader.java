@@ -5,10 +5,12 @@ import io.balticrelay.node.HistoryQuery;
 import io.balticrelay.node.Message;
 import io.balticrelay.node.MessageId;
 import io.balticrelay.node.internal.state.NodeServices;
+import io.balticrelay.protocol.budget.PageQuery;
 import io.balticrelay.protocol.budget.PeerPage;
 import io.balticrelay.protocol.channel.FetchPriority;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.message.ConversationPosition;
+import io.balticrelay.protocol.message.HeaderExtension;
 import io.balticrelay.protocol.message.MessageRange;
 import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.message.VerifiedRange;
@@ -34,6 +36,7 @@ import org.jspecify.annotations.Nullable;
 public final class HistoryReader {
   private final NodeServices services;
   private final MessageFactory messageFactory;
+  private final PagedPosts pagedPosts = new PagedPosts();
 
   public HistoryReader(NodeServices services, MessageFactory messageFactory) {
     this.services = services;
@@ -71,30 +74,45 @@ public final class HistoryReader {
     if (!isOnDemand && !services.store().isCache(channel)) {
       return CompletableFuture.completedFuture(page);
     }
-    History incomplete = new History(page.messages(), page.next(), false);
     return services
         .diskReads()
         .submitRead(() -> isOnDemand || mayLackEvictedMessages(channel, page))
         .thenCompose(
             isPartial -> {
-              if (!isPartial
-                  || !query.includesPreview()
-                  || (before != null && before.clock() == 0)) {
-                return CompletableFuture.completedFuture(isPartial ? incomplete : page);
+              History local =
+                  new History(page.messages(), page.next(), page.isComplete() && !isPartial);
+              if (!query.includesPreview()) {
+                return CompletableFuture.completedFuture(local);
               }
-              return fetchPage(name, query)
-                  .thenCompose(
-                      fetched ->
-                          fetched.isPresent()
-                              ? readPageAfterRebuild(
-                                  name,
-                                  query,
-                                  new ProtocolSnapshot(
-                                      fetched.get().ranges(),
-                                      fetched.get().isComplete(),
-                                      fetched.get()))
-                              : CompletableFuture.completedFuture(incomplete));
+              CompletableFuture<Optional<PeerPage>> fetch =
+                  isPartial && (before == null || before.clock() > 0)
+                      ? fetchPage(name, query)
+                      : CompletableFuture.completedFuture(Optional.empty());
+              return fetch.thenCompose(
+                  fetched ->
+                      fetched.isPresent()
+                          ? mergePeerPage(name, query, fetched.get())
+                          : CompletableFuture.completedFuture(
+                              pagedPosts.omitRepeats(channel, before, local, Set.of())));
             });
+  }
+
+  private CompletableFuture<History> mergePeerPage(
+      String name, HistoryQuery query, PeerPage peerPage) {
+    Set<MessageId> markedIds = new HashSet<>();
+    for (VerifiedRange verified : peerPage.ranges()) {
+      for (Post post : verified.range().posts()) {
+        if (HeaderExtension.isPossibleRepeat(post.header())) {
+          markedIds.add(new MessageId(verified.range().author(), post.id()));
+        }
+      }
+    }
+    return readPageAfterRebuild(
+            name, query, new ProtocolSnapshot(peerPage.ranges(), peerPage.isComplete(), peerPage))
+        .thenApply(
+            page ->
+                pagedPosts.omitRepeats(
+                    ChannelId.fromName(name), query.getBefore(), page, markedIds));
   }
 
   private boolean mayLackEvictedMessages(ChannelId channel, History page) {
@@ -114,8 +132,8 @@ public final class HistoryReader {
                   .getMessaging()
                   .fetchPage(
                       ChannelId.fromName(name),
-                      query.getBefore(),
-                      query.getLimit(),
+                      new PageQuery(
+                          query.getBefore(), query.getLimit(), query.getMaxPayloadBytes()),
                       page -> promise.setResult(Optional.ofNullable(page)));
             });
   }
@@ -200,12 +218,7 @@ public final class HistoryReader {
   }
 
   private HistoryPage readStoredPage(String name, HistoryQuery query, List<StoredMessage> preview) {
-    // Read first, so that the page omits no message that is appended between the two reads.
-    Set<MessageId> storedIds =
-        preview.isEmpty()
-            ? Set.of()
-            : services.diskReads().runRead(() -> findStoredIds(name, preview));
-    HistoryPage page =
+    ChannelReader.ComparedPage compared =
         services
             .diskReads()
             .runRead(
@@ -213,20 +226,20 @@ public final class HistoryReader {
                     services
                         .store()
                         .getReader(ChannelId.fromName(name))
-                        .readHistory(
-                            query.getBefore(), query.getLimit(), query.getMaxPayloadBytes()));
-    return preview.isEmpty() ? page : mergePreview(page, preview, storedIds, query);
+                        .compareHistory(
+                            query.getBefore(),
+                            query.getLimit(),
+                            query.getMaxPayloadBytes(),
+                            preview));
+    return preview.isEmpty()
+        ? compared.page()
+        : mergePreview(compared.page(), preview, collectIds(compared.deliveredCandidates()), query);
   }
 
-  private Set<MessageId> findStoredIds(String name, List<StoredMessage> preview) {
-    ChannelReader reader = services.store().getReader(ChannelId.fromName(name));
-    Set<MessageId> storedIds = new HashSet<>();
-    for (StoredMessage message : preview) {
-      if (reader.hasDeliveredPost(message.author(), message.postId())) {
-        storedIds.add(new MessageId(message.author(), message.postId()));
-      }
-    }
-    return storedIds;
+  private static Set<MessageId> collectIds(List<StoredMessage> messages) {
+    Set<MessageId> ids = new HashSet<>();
+    messages.forEach(message -> ids.add(new MessageId(message.author(), message.postId())));
+    return ids;
   }
 
   /** Returns the messages of {@code ranges}, with offset 0. */

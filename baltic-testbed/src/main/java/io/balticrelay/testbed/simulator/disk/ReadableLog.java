@@ -187,6 +187,7 @@ abstract class ReadableLog implements ChannelLog {
   public void findNewestMessages(
       @Nullable ConversationPosition before,
       int maxCount,
+      long maxBytes,
       Consumer<@Nullable List<FeedPosition>> callback) {
     // Conversation order agrees with the order of each chain, so a merge from the heads suffices.
     TreeMap<ConversationPosition, StoredMessage> candidates = new TreeMap<>();
@@ -197,10 +198,12 @@ abstract class ReadableLog implements ChannelLog {
       }
     }
     List<FeedPosition> positions = new ArrayList<>();
-    while (positions.size() < maxCount && !candidates.isEmpty()) {
+    long byteCount = 0;
+    while (positions.size() < maxCount && byteCount < maxBytes && !candidates.isEmpty()) {
       StoredMessage message = candidates.pollLastEntry().getValue();
       if (before == null || message.getConversationPosition().compareTo(before) < 0) {
         positions.add(message.position);
+        byteCount += message.post.getMaxMessageBytes();
       }
       StoredMessage parent = message.getParent();
       if (parent != null && isHeld(parent)) {
