@@ -153,6 +153,11 @@ public record MessageRange(
     return firstSequence + posts.size() - 1;
   }
 
+  /** Returns the size of {@link #writeTo}, in which a header may far exceed its payload. */
+  public int getEncodedBytes() {
+    return encoding != null ? encoding.remaining() : WireWriter.countBytes(this::writeTo);
+  }
+
   public int getPayloadBytes() {
     int byteCount = 0;
     for (Post post : posts) {

@@ -148,13 +148,13 @@ public interface ChannelLog {
 
   /**
    * Answers {@code queries} in order, off the protocol thread, with ranges as of {@link
-   * #readRange}. It stops after the range that reaches {@code maxPayloadBytes}, so the last result
+   * #readRange}. It stops after the range that reaches {@code maxEncodedBytes}, so the last result
    * may be partial, and later queries have none.
    *
    * @param callback runs later on the protocol thread
    */
   void readRanges(
-      List<RangeQuery> queries, int maxPayloadBytes, Consumer<List<RangeResult>> callback);
+      List<RangeQuery> queries, int maxEncodedBytes, Consumer<List<RangeResult>> callback);
 
   /** Reads one post, or returns null, as {@link #readRange} does. */
   default @Nullable Post readPost(FeedPosition position) {

@@ -18,7 +18,7 @@ public record RangeResult(ReadStatus status, List<MessageRange> ranges) {
    * @param reader returns the first range of a query, or a failure without a range
    */
   public static List<RangeResult> collectResults(
-      List<RangeQuery> queries, int maxPayloadBytes, Function<RangeQuery, RangeResult> reader) {
+      List<RangeQuery> queries, int maxEncodedBytes, Function<RangeQuery, RangeResult> reader) {
     List<RangeResult> results = new ArrayList<>();
     long byteCount = 0;
     for (RangeQuery query : queries) {
@@ -30,14 +30,13 @@ public record RangeResult(ReadStatus status, List<MessageRange> ranges) {
         for (MessageRange range : next.ranges) {
           ranges.add(range);
           nextSequence = range.getLastSequence() + 1;
-          // The post ids bound a result of empty payloads.
-          byteCount += Math.max(range.getPayloadBytes(), range.posts().size() * Long.BYTES);
+          byteCount += range.getEncodedBytes();
         }
       } while (next.status == ReadStatus.OK
           && nextSequence <= query.lastSequence()
-          && byteCount < maxPayloadBytes);
+          && byteCount < maxEncodedBytes);
       results.add(new RangeResult(next.status, ranges));
-      if (byteCount >= maxPayloadBytes) {
+      if (byteCount >= maxEncodedBytes) {
         break;
       }
     }

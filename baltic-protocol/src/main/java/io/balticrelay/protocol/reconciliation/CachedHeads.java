@@ -33,8 +33,8 @@ final class CachedHeads {
 
   private static final int MAX_FEED_COUNT = 3;
 
-  /** Beyond this size of the payloads, only the newest message is kept. */
-  private static final int MAX_PAYLOAD_BYTES = 16 * 1024;
+  /** Beyond this size of the payloads and headers, only the newest message is kept. */
+  private static final int MAX_MESSAGE_BYTES = 16 * 1024;
 
   private final Channel channel;
   private final ChannelLog log;
@@ -86,7 +86,7 @@ final class CachedHeads {
     }
     log.readRanges(
         new ArrayList<>(queries.values()),
-        MAX_PAYLOAD_BYTES,
+        MAX_MESSAGE_BYTES,
         results -> {
           for (int index = results.size() - 1; index >= 0; index--) {
             results.get(index).ranges().stream()
@@ -120,17 +120,17 @@ final class CachedHeads {
     uncopiedAuthors.add(range.author());
     informedPeers.clear();
     while (rangesByAuthor.size() > MAX_FEED_COUNT
-        || (rangesByAuthor.size() > 1 && countPayloadBytes() > MAX_PAYLOAD_BYTES)) {
+        || (rangesByAuthor.size() > 1 && countMessageBytes() > MAX_MESSAGE_BYTES)) {
       MemberId oldest = rangesByAuthor.keySet().iterator().next();
       rangesByAuthor.remove(oldest);
       uncopiedAuthors.remove(oldest);
     }
   }
 
-  private int countPayloadBytes() {
+  private int countMessageBytes() {
     int byteCount = 0;
     for (MessageRange range : rangesByAuthor.values()) {
-      byteCount += range.getPayloadBytes();
+      byteCount += range.posts().get(0).getMaxMessageBytes();
     }
     return byteCount;
   }

@@ -318,7 +318,7 @@ public final class DiskChannelLog implements ChannelLog, Syncable, Closeable {
 
   @Override
   public void readRanges(
-      List<RangeQuery> queries, int maxPayloadBytes, Consumer<List<RangeResult>> callback) {
+      List<RangeQuery> queries, int maxEncodedBytes, Consumer<List<RangeResult>> callback) {
     List<RangeQuery> snapshot = new ArrayList<>(queries);
     context
         .committer()
@@ -327,7 +327,7 @@ public final class DiskChannelLog implements ChannelLog, Syncable, Closeable {
               List<RangeResult> results =
                   RangeResult.collectResults(
                       snapshot,
-                      maxPayloadBytes,
+                      maxEncodedBytes,
                       query -> readFirstRange(query, MessageRange.MAX_PAYLOAD_BYTES));
               return () -> callback.accept(results);
             });

@@ -151,9 +151,9 @@ abstract class ReadableLog implements ChannelLog {
 
   @Override
   public void readRanges(
-      List<RangeQuery> queries, int maxPayloadBytes, Consumer<List<RangeResult>> callback) {
+      List<RangeQuery> queries, int maxEncodedBytes, Consumer<List<RangeResult>> callback) {
     List<RangeResult> results =
-        RangeResult.collectResults(queries, maxPayloadBytes, this::readFirstRange);
+        RangeResult.collectResults(queries, maxEncodedBytes, this::readFirstRange);
     callbackExecutor.execute(() -> callback.accept(results));
   }
 
