@@ -12,6 +12,8 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [The cost of the disk and of reads: state and next steps](plans/disk-and-reads.md)
 - [The download side of mass returns, and overload](plans/downloads.md)
 - [Idle channels: state and next steps](plans/idle-channels.md)
+- [A follower can still claim `caughtUp` behind a slow holder](plans/indirect-source.md)
+- [Message sizes](plans/message-sizes.md)
 - [Relays, contacts and overload: state and next steps](plans/relays-and-overload.md)
 - [Plan: CPU time of a return](plans/return-cpu.md)
 - [Plan: the run on 1,000 machines](plans/thousand-machines.md)
@@ -25,6 +27,7 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [Only the API stays in io.balticrelay.node](decisions/api-package.md)
 - [Readers that starved the API, and the dashboard's view](decisions/api-readers-and-dashboard.md)
 - [Former holders, and saving from a slow uplink](decisions/archives.md)
+- [Holder lists for attachments](decisions/attachment-holder-lists.md)
 - [Attachments: self-verifying blocks, and holders in a chain](decisions/attachments.md)
 - [An author with many channels](decisions/authors-with-many-channels.md)
 - [Backfill](decisions/backfill.md)
@@ -36,6 +39,7 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [Checking the promises without a coordinator](decisions/checker.md)
 - [Checking `caughtUp`, the device stream and faulty members](decisions/checking-claims.md)
 - [A start continues the daily check, and an acknowledgement reads one feed](decisions/checks-after-a-start.md)
+- [A call takes effect only if its caller gets the result](decisions/claimed-outcomes.md)
 - [A member whose own link collapses, and a contact that everyone dials](decisions/congested-members.md)
 - [Contact records that one member cannot poison](decisions/contact-records.md)
 - [Conversation order under wrong clocks](decisions/conversation-clock.md)
@@ -55,6 +59,7 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [The fleet runner](decisions/fleet-runner.md)
 - [Floors that explain themselves](decisions/floor-reasons.md)
 - [The formats of release 0.2](decisions/formats-2.md)
+- [Gaps and tombstones at caches](decisions/gaps-at-caches.md)
 - [A grant for every member](decisions/grant-for-every-member.md)
 - [Heartbeats, and what the membership does when processes starve](decisions/heartbeats-and-slow-processes.md)
 - [Credentials that strangers cannot read](decisions/hidden-credentials.md)
@@ -76,9 +81,13 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [A message's CPU time above the transport](decisions/message-path-cpu.md)
 - [A node's CPU time and memory outside the transport](decisions/node-cpu.md)
 - [One vector, and the first request in the first flight](decisions/one-vector.md)
+- [What an author knows of its own posts](decisions/own-posts.md)
 - [A paced transport in place of QUIC](decisions/paced-transport.md)
 - [Repair from the passive view](decisions/passive-view.md)
+- [Pages from peers](decisions/peer-pages.md)
+- [A removal holds until an addition names it](decisions/permanent-removals.md)
 - [A phone's budgets: caches, on-demand channels and pages from peers](decisions/phone-budgets.md)
+- [The order of retention policies](decisions/policy-order.md)
 - [Refusing posts while the CPU is short](decisions/post-admission.md)
 - [The cost of a post](decisions/post-cost.md)
 - [An author's order across channels and forks](decisions/post-order.md)
@@ -94,15 +103,19 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [Random histories on whole nodes](decisions/random-histories.md)
 - [A contact whose peers have no UDP](decisions/reachability-over-tcp.md)
 - [A store that cannot be written safely opens read-only](decisions/read-only-store.md)
+- [Readable private posts](decisions/readable-private-posts.md)
 - [Catch-up on real processes](decisions/real-catch-up.md)
 - [Rebuilding an index when its log opens](decisions/rebuild-at-opening.md)
 - [Repeats at a cache that has dropped tombstones](decisions/repeats-at-caches.md)
+- [Report only what is durable, and end no wait while its source progresses](decisions/report-only-what-is-durable.md)
 - [Request pipelines](decisions/request-pipelines.md)
 - [Compressing responses](decisions/response-compression.md)
+- [Deleting only what has ended, or what three linked members hold](decisions/retained-copies.md)
 - [Retention and floors](decisions/retention.md)
 - [Revocation ids replace attestation timestamps](decisions/revocation-ids.md)
 - [Comparing revocations without a round trip](decisions/revocations.md)
 - [One election, two directories](decisions/roots-and-directories.md)
+- [When an app may close its node](decisions/safe-to-close.md)
 - [Saved lengths without pairs of channels](decisions/saved-length-backoff.md)
 - [Saved lengths](decisions/saved-lengths.md)
 - [Saving, replicas and an author's own feed](decisions/saving-and-replicas.md)
@@ -166,6 +179,7 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [The checks of release 0.2.0](measurements/release-0.2.0.md)
 - [The figures of release 0.2.0](measurements/release-figures.md)
 - [Random histories before release 0.2.0](measurements/release-histories.md)
+- [Second reading of the tests that the fixes of access and syncs replaced](measurements/replaced-tests-access-and-syncs.md)
 - [Second reading of the replaced tests](measurements/replaced-tests-verdicts.md)
 - [Replaced tests](measurements/replaced-tests.md)
 - [Second readings of changed fault tests](measurements/second-readings.md)
@@ -175,44 +189,73 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [Where the time of a return goes](measurements/where-the-time-goes.md)
 - [Workloads of other shapes](measurements/workload-shapes.md)
 
+## Bugs: attachments
+
+- [An author that had missed all handovers ignored the successors (fixed)](bugs/attachments/absent-author-ignores-successors.md)
+- [A deletion after a revocation cancelled a saved attachment (fixed)](bugs/attachments/deletion-cancels-replacement.md)
+- [An expired attachment without a copy blocked its author's retirement (fixed)](bugs/attachments/expired-attachment-blocks-retire.md)
+- [A limited author could never delete an attachment that was handed over to it (fixed)](bugs/attachments/limited-author-keeps-pin.md)
+- [A partial or cached copy started the retention period (fixed)](bugs/attachments/partial-copy-starts-retention.md)
+- [A holder with a new store was never replaced (fixed)](bugs/attachments/rebuilt-store-lacks-attachments.md)
+- [Pruned holders counted after retention was turned off (fixed)](bugs/attachments/retention-off-counts-pruned-holders.md)
+- [Nobody replaced the successor of a retired holder (fixed)](bugs/attachments/revoked-successor-never-replaced.md)
+- [A saved attachment was stored again after a power loss (fixed)](bugs/attachments/saved-before-record-synced.md)
+- [Replacements without a source blocked new attachments (fixed)](bugs/attachments/sourceless-placements-block-saving.md)
+- [A relayed receipt counted after its signer had lost its store (fixed)](bugs/attachments/stale-relayed-receipt.md)
+- [The status showed 0 on the device with the last copy of an attachment (fixed)](bugs/attachments/status-ignores-last-copy.md)
+- [Downtime never counted for an attachment that was recorded with an unconfirmed clock (fixed)](bugs/attachments/unconfirmed-clock-retains-attachment.md)
+- [The holder of an unsaved attachment could not retire (fixed)](bugs/attachments/unsaved-attachment-blocks-holder-retire.md)
+
 ## Bugs: clients
 
 - [`acceptEither` skips the batch of the other read](bugs/clients/accept-either-skips-messages.md)
 - [An added contact is lost with the store](bugs/clients/added-contact-not-persistent.md)
+- [The documented alert matched each on-demand channel](bugs/clients/alert-matches-on-demand-channel.md)
 - [A batch was repeated after a timeout and anyOf](bugs/clients/any-of-after-timeout-repeats-messages.md)
 - [A wait on anyOf with a timer skipped a batch](bugs/clients/any-of-timer-skips-messages.md)
 - [A wait on anyOf of two reads skipped one channel](bugs/clients/any-of-two-reads-skips-messages.md)
+- [A timed read of an attachment skipped bytes](bugs/clients/attachment-read-timeout-skips-bytes.md)
 - [The authority's key is written outside its volume](bugs/clients/authority-key-outside-target.md)
 - [Awaited futures starved all other callbacks](bugs/clients/awaited-futures-starve-callbacks.md)
 - [A backlog of blocking callbacks delays every later future](bugs/clients/blocked-callbacks-delay-futures.md)
 - [Two blocked callbacks stall every future](bugs/clients/blocking-callback-stalls.md)
 - [A busy digest's summaries starve its deltas](bugs/clients/busy-digest-starves-deltas.md)
 - [A busy map keeps caughtUp false](bugs/clients/busy-map-never-caught-up.md)
+- [An abandoned eviction deleted messages at a later unfollow](bugs/clients/cancelled-evict-deletes-later.md)
+- [A cancelled get replaced the user's file](bugs/clients/cancelled-get-replaces-file.md)
 - [A catch-up replaces the messages being read](bugs/clients/catch-up-replaces-paged-messages.md)
 - [Chat shows a new member no earlier message](bugs/clients/chat-added-member-sees-nothing.md)
+- [After an index rebuild, Chat printed the whole history as new](bugs/clients/chat-after-rebuild-prints-all.md)
 - [Chat printed new messages before its first page](bugs/clients/chat-first-page-out-of-order.md)
 - [Chat prints the whole history on a new device](bugs/clients/chat-new-device-prints-all.md)
 - [Chat omitted messages after a second addition](bugs/clients/chat-readded-member-skips-messages.md)
 - [The Chat example misorders an author during a catch-up](bugs/clients/chat-several-authors-out-of-order.md)
 - [The Chat example prints a whole backlog after one new post](bugs/clients/chat-slow-catch-up-prints-all.md)
 - [The Chat example stops at a pruned gap](bugs/clients/chat-stops-at-pruned-gap.md)
+- [After a chunked upload, the node never read the connection's next request](bugs/clients/chunked-put-stalls-connection.md)
 - [A waiting callback hangs close](bugs/clients/close-callback-deadlock.md)
 - [After `close`, a callback's `failure.getCause()` is null](bugs/clients/close-failure-not-wrapped.md)
 - [Reads that a close interrupts report a store failure](bugs/clients/close-reports-store-failure.md)
+- [A metered phone kept downloading after its client had closed the gets](bugs/clients/closed-get-keeps-downloading.md)
+- [A put whose client left kept an attachment that nobody could read or delete](bugs/clients/closed-put-leaves-attachment.md)
 - [Requests of closed clients lock the API](bugs/clients/closed-requests-lock-api.md)
 - [A timed-out `thenCombine` of another future loses a batch (open)](bugs/clients/combined-argument-skips-messages.md)
 - [A timed-out stage lost a batch that another task had decoded](bugs/clients/composed-task-skips-messages.md)
 - [Callbacks that wait for composed futures stalled all callbacks](bugs/clients/composed-waits-stall-callbacks.md)
+- [`attachment get` exited with 0 and another file's content](bugs/clients/concurrent-gets-share-temporary-file.md)
 - [The dashboard loses its reader's position during a catch-up](bugs/clients/dashboard-loses-position.md)
 - [The browser's profile holds a private channel's text](bugs/clients/dashboard-private-plaintext-on-disk.md)
+- [An open dashboard sent the API token to the port's next owner](bugs/clients/dashboard-sends-permanent-token.md)
 - [The dashboard says that messages have not arrived when they have](bugs/clients/dashboard-stale-gap.md)
 - [The dashboard's test of a slow catch-up fails intermittently](bugs/clients/dashboard-test-races.md)
 - [doctor measures another volume](bugs/clients/doctor-measures-other-volume.md)
 - [A double click unfollows two channels](bugs/clients/double-tap-unfollows-two-channels.md)
 - [Enrollment commands succeed without their output](bugs/clients/enrollment-output-lost-exits-zero.md)
+- [A complete page omitted the messages of a segment that was being evicted](bugs/clients/eviction-during-page.md)
 - [A failed enrollment adds a device to the roster](bugs/clients/failed-enroll-adds-device.md)
 - [A follow inside the callback of a follow hangs](bugs/clients/follow-callback-deadlock.md)
 - [A late reply to Follow redirects the typed text](bugs/clients/follow-reply-redirects-text.md)
+- [`attachment get` hung on a frozen node](bugs/clients/frozen-node-hangs-attachment-get.md)
 - [A full map never converges](bugs/clients/full-map-never-converges.md)
 - [A half-close truncates a long response](bugs/clients/half-close-truncates-response.md)
 - [A burst of history reads used up the threads and the heap](bugs/clients/history-reads-exhaust-threads.md)
@@ -233,13 +276,21 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [Busy keys starve the others](bugs/clients/map-hot-keys-starve-others.md)
 - [Maps diverge at their limit](bugs/clients/map-overflow-diverges.md)
 - [One faulty clock stops a member's writes](bugs/clients/map-saturated-clock.md)
+- [Metered holders never served a page](bugs/clients/metered-holders-refuse-pages.md)
 - [`baltic post` reports only a closed node for a post that is stored](bugs/clients/node-stop-hides-stored-post.md)
+- [After the loss of the store, `notify` missed evicted messages without a gap](bugs/clients/notify-empty-position-hides-gap.md)
+- [`notify` exited when it could not write its position](bugs/clients/notify-exits-on-full-disk.md)
 - [`baltic notify` skipped new messages after the loss of the store (fixed)](bugs/clients/notify-first-position.md)
 - [An old unsaved post is shown as the newest](bugs/clients/old-unsaved-post-shown-as-newest.md)
+- [On-demand phones without a direct link never exchanged their digests](bugs/clients/on-demand-digest-never-converges.md)
 - [A timeout on another future's stage skips a decoded batch (open)](bugs/clients/outer-timeout-skips-messages.md)
 - [Commands succeed without their output](bugs/clients/output-failure-exits-zero.md)
 - [A node's own revocation confirmed others that it could not spread](bugs/clients/own-revocation-confirms-others.md)
 - [A revocation through the revoked device is reported as not in effect](bugs/clients/own-revocation-reported-ineffective.md)
+- [A page that was read before the first link was empty](bugs/clients/page-after-sync-is-empty.md)
+- [Each part of a page downloaded the whole page](bugs/clients/page-parts-repeat-download.md)
+- [The timeouts of queued pages added up](bugs/clients/page-timeouts-accumulate.md)
+- [Pages from two peers had a post and its retry](bugs/clients/pages-of-two-peers-repeat-post.md)
 - [A plain read ends silently at a pruned gap](bugs/clients/plain-read-ends-at-pruned-gap.md)
 - [An asynchronous read loop that is polled with a timeout repeats its first batch (open)](bugs/clients/polled-loop-repeats-batch.md)
 - [A batch is reported saved with its last post](bugs/clients/post-all-false-saved.md)
@@ -247,6 +298,8 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [A post after a read error opened a channel without its options](bugs/clients/post-opens-channel-without-options.md)
 - [The dashboard starves a node with many private posts](bugs/clients/private-backlog-starves-node.md)
 - [An open channel imitates a private one's label](bugs/clients/private-label-opens-public-channel.md)
+- [Behind nginx, a read that the node had cut off looked complete](bugs/clients/proxied-read-hides-truncation.md)
+- [nginx held back server-sent events](bugs/clients/proxy-buffers-live-messages.md)
 - [A queued post goes to another node](bugs/clients/queued-post-sent-to-other-node.md)
 - [readAvailable waits after a timed-out read](bugs/clients/read-available-waits-after-timeout.md)
 - [A read-only authority cannot revoke](bugs/clients/read-only-authority-cannot-revoke.md)
@@ -264,7 +317,10 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [The dashboard keeps the label "saved" after a revocation](bugs/clients/saved-label-outlasts-revocation.md)
 - [Scrolling down skips messages](bugs/clients/scroll-down-skips-messages.md)
 - [The advice of `offset_mismatch` makes a reader skip a message of another channel](bugs/clients/shared-key-repeats-id.md)
+- [A cache with only short sessions never evicted](bugs/clients/short-sync-never-evicts.md)
+- [A sync succeeded while an attachment was unsaved](bugs/clients/short-sync-omits-attachment.md)
 - [Slow callbacks used up the threads](bugs/clients/slow-callbacks-exhaust-threads.md)
+- [A page timed out while it was arriving](bugs/clients/slow-link-page-never-arrives.md)
 - [One slow follower delayed a digest for all](bugs/clients/slow-peer-delays-digest.md)
 - [A page of large messages never loads](bugs/clients/slow-tunnel-history-never-loads.md)
 - [Small faults of the release, the dashboard and the metrics](bugs/clients/small-faults-of-the-release.md)
@@ -275,6 +331,8 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [`status | grep -q` exits with 1 for a connected node](bugs/clients/status-grep-exits-one.md)
 - [A callback of stored() that waits for saved() hangs](bugs/clients/stored-callback-blocks-saved.md)
 - [A stored post is reported as refused](bugs/clients/stored-post-reported-as-refused.md)
+- [A sync after a short outage omitted a saved post](bugs/clients/sync-after-outage-omits-message.md)
+- [A sync omitted a digest that had just been attached](bugs/clients/sync-omits-attached-digest.md)
 - [A timed wait on anyOf skips a batch](bugs/clients/timed-any-of-skips-messages.md)
 - [A polled `whenComplete` or `acceptEither` processes a batch once for each earlier timeout (partly fixed)](bugs/clients/timed-callback-repeats-messages.md)
 - [A batch is repeated after a timed-out function](bugs/clients/timed-chain-repeats-messages.md)
@@ -284,14 +342,17 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [A function whose result has timed out consumes a batch](bugs/clients/timed-stage-get-skips-messages.md)
 - [A truncated class archive crashes every command](bugs/clients/truncated-class-archive.md)
 - [A follow inside a read's callback hangs the unfollow](bugs/clients/unfollow-callback-deadlock.md)
+- [An unfollowed on-demand channel was downloaded after a restart](bugs/clients/unfollowed-on-demand-downloads.md)
 - [Many unsaved posts freeze the tab](bugs/clients/unsaved-backlog-freezes-page.md)
 - [Callbacks that wait for a future stall all futures](bugs/clients/waiting-callbacks-stall-futures.md)
 - [A reader that waits on an empty channel is not told of pruned messages](bugs/clients/waiting-reader-misses-pruned-gap.md)
+- [`notify` refused a host with an underscore, ignored credentials, and was silent without access](bugs/clients/webhook-urls.md)
 
 ## Bugs: network
 
 - [Replayed beacons kept two dead directories elected](bugs/network/beacon-replay.md)
 - [The checker counted a broken link as working after a rebind](bugs/network/checker-replaced-link-after-rebind.md)
+- [A congested hub grafted more and more parents](bugs/network/congested-hub-grafted-more-parents.md)
 - [UDP kept the source address of a dead interface](bugs/network/default-route-failover.md)
 - [A test dialed a TCP port that its endpoint had not bound](bugs/network/descriptor-test-dials-unbound-port.md)
 - [A firewall test needed a TCP port that it had not reserved](bugs/network/firewall-test-tcp-port.md)
@@ -333,6 +394,8 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [An answer on a broker's second connection was ignored](bugs/order/answer-on-second-connection.md)
 - [Behind cut before evidence](bugs/order/behind-cut-before-evidence.md)
 - [Busy author no release](bugs/order/busy-author-no-release.md)
+- [The documents promised that a complete page never gains a message](bugs/order/complete-page-gains-message.md)
+- [A segment that was missing at the start left its channel `caughtUp`](bugs/order/damage-at-opening-is-no-evidence.md)
 - [The successor of a damaged draft overtakes a saved post of another channel (open)](bugs/order/damaged-draft-drops-dependency.md)
 - [A damaged feed lowers the bound in a dependency (fixed)](bugs/order/damaged-feed-lowers-bound.md)
 - [Damaged log reports caught up](bugs/order/damaged-log-reports-caught-up.md)
@@ -345,6 +408,8 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [Failing disk caught up](bugs/order/failing-disk-caught-up.md)
 - [`follow_scan_delays_caught_up`](bugs/order/follow-scan-delays-caught-up.md)
 - [Follows block saving](bugs/order/follows-block-saving.md)
+- [Forget-backlog keeps saved length](bugs/order/forget-backlog-keeps-saved-length.md)
+- [`forget-backlog` also covered later posts and later damage](bugs/order/forgetting-covers-later-events.md)
 - [Fork despite evidence](bugs/order/fork-despite-evidence.md)
 - [After a kill, an author with a forked feed counted a saved post as unsaved](bugs/order/forked-author-forgets-saved.md)
 - [Forked author releases saved](bugs/order/forked-author-releases-saved.md)
@@ -352,9 +417,12 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [Retries of two branches leave a dependency above its message](bugs/order/forked-retries-raise-bound.md)
 - [Full disk false caught up](bugs/order/full-disk-false-caught-up.md)
 - [A full disk could not record its backlog](bugs/order/full-disk-restart-forgets-backlog.md)
+- [A follower claimed `caughtUp` while its neighbor waited for a slow holder](bugs/order/indirect-follower-claims-caught-up.md)
 - [Inherited dependency caught up](bugs/order/inherited-dependency-caught-up.md)
 - [A follower without a link in its channel claimed `caughtUp`](bugs/order/isolated-follower-caught-up.md)
+- [A kill or power loss dropped the evidence of a delivered header](bugs/order/kill-drops-many-candidates.md)
 - [`LabNode.start_process` ignored its arguments](bugs/order/lab-node-ignores-offline.md)
+- [Large headers exhausted a holder's heap](bugs/order/large-headers-crash-holder.md)
 - [Late holder device order](bugs/order/late-holder-device-order.md)
 - [A slow source's fork was never fetched](bugs/order/late-responses-repeat-fork-span.md)
 - [`later_dependency_not_evidence`](bugs/order/later-dependency-not-evidence.md)
@@ -362,7 +430,9 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [Legacy retry repeats post](bugs/order/legacy-retry-repeats-post.md)
 - [After an overload, no member of a busy channel became `caughtUp`](bugs/order/live-messages-renew-seed-timeout.md)
 - [A branch that every disk has lost keeps a reader behind (open in part)](bugs/order/lost-branch-keeps-reader-behind.md)
+- [Lost post below floor](bugs/order/lost-post-below-floor.md)
 - [A deleted `state` file let a post overtake a saved one](bugs/order/lost-state-device-order.md)
+- [Lost state never releases](bugs/order/lost-state-never-releases.md)
 - [Many lost posts never released](bugs/order/many-lost-posts-never-released.md)
 - [Metered serves backlog](bugs/order/metered-serves-backlog.md)
 - [A post that names a retry's draft is held until its author returns (partly open)](bugs/order/named-retry-holds-stream.md)
@@ -392,6 +462,7 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [`restart_forgets_named_retry`](bugs/order/restart-forgets-named-retry.md)
 - [Restart forgets saved length](bugs/order/restart-forgets-saved-length.md)
 - [Restored author releases saved](bugs/order/restored-author-releases-saved.md)
+- [Restored draft follows successor](bugs/order/restored-draft-follows-successor.md)
 - [Restored outbox holds stream](bugs/order/restored-outbox-holds-stream.md)
 - [A release omitted saved predecessors, and stopped a non-member](bugs/order/restored-release-skips-backup.md)
 - [Resumed channel not awaited](bugs/order/resumed-channel-not-awaited.md)
@@ -400,7 +471,10 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [Retry cycle order](bugs/order/retry-cycle-order.md)
 - [A retry that follows its own successors](bugs/order/retry-follows-own-successors.md)
 - [Saved dependency caught up](bugs/order/saved-dependency-caught-up.md)
+- [Shared key drops dependency](bugs/order/shared-key-drops-dependency.md)
 - [Short connections never save](bugs/order/short-connections-never-save.md)
+- [Short syncs ignored a header that named a missing saved post](bugs/order/short-sync-ignores-dependency.md)
+- [A phone that synced and lost its store released a saved post](bugs/order/short-sync-releases-saved.md)
 - [`since_fork_false_caught_up`](bugs/order/since-fork-false-caught-up.md)
 - [stale_peers_never_compared](bugs/order/stale-peers-never-compared.md)
 - [The device stream took a stopped or stale scan for complete](bugs/order/stale-scan-passes-predecessors.md)
@@ -418,6 +492,7 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 ## Bugs: private
 
 - [A sole member's addition spread without the key](bugs/private/addition-spreads-without-key.md)
+- [An appointee could read no saved post](bugs/private/appointee-without-credential.md)
 - [An appointment blocked a stream at an omitted member's epoch](bugs/private/appointment-blocks-stream.md)
 - [An appointment dropped a member's saved posts](bugs/private/appointment-drops-saved-posts.md)
 - [An appointment could not hold a large roster](bugs/private/appointment-large-roster.md)
@@ -427,15 +502,20 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [An appointment without a roster removed every member](bugs/private/appointment-without-roster.md)
 - [An unreadable roster file stopped private posts](bugs/private/bad-roster-sector-blocks-private-posts.md)
 - [A power loss kept a draft's ciphertext and lost its epoch (fixed)](bugs/private/ciphertext-outlives-epoch.md)
+- [A sync was complete before the device had signed a grant](bugs/private/complete-sync-omits-grant.md)
 - [A carrier can match an alias to its private channel](bugs/private/dependency-reveals-alias.md)
 - [A digest ended the grant delay](bugs/private/digest-ends-grant-delay.md)
 - [A refused revocation is listed as revoked](bugs/private/failed-revoke-listed-as-revoked.md)
 - [A revoked or replaced administrator grants keys in a partition](bugs/private/former-administrator-grants-in-partition.md)
 - [A removed device's attestation emptied the roster](bugs/private/former-member-empties-roster.md)
 - [A timeout skipped a former member's saved post](bugs/private/former-member-posts-skipped.md)
+- [A restart on a full disk forgot a removal or a revocation](bugs/private/full-disk-restart-forgets-removal.md)
 - [A restored private post was saved without its key](bugs/private/hot-backup-private-draft.md)
+- [One hung roster file stopped all private channels](bugs/private/hung-roster-sync.md)
 - [A stream skipped a saved post by an incomplete roster](bugs/private/interrupted-roster-skips-post.md)
+- [A revoked administrator's addition counted everywhere after a partition](bugs/private/late-addition-outlasts-partition.md)
 - [A member that followed after the revocation accepted a later addition](bugs/private/late-follower-accepts-revoked-addition.md)
+- [A logged post under a lost epoch blocked its channel](bugs/private/lost-epoch-blocks-channel.md)
 - [A former follower without its store attested nothing](bugs/private/lost-store-attests-nothing.md)
 - [A lost store ended the wait before a grant](bugs/private/lost-store-grants-unchecked-addition.md)
 - [A mistyped private name was an open channel](bugs/private/mistyped-private-name-plaintext.md)
@@ -459,15 +539,22 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [A post on waking reached a removed member](bugs/private/private-wakeup-stale-key.md)
 - [A reappointment revived an administrator's old changes](bugs/private/reappointment-revives-changes.md)
 - [A reappointment revived a removal](bugs/private/reappointment-revives-removal.md)
+- [`release` left a private channel waiting](bugs/private/release-ignores-private-wait.md)
 - [A removed member lost its keys with its store](bugs/private/removed-member-evicted-grant.md)
 - [A removed member's stream ends before messages that it can read](bugs/private/removed-member-stream-truncated.md)
 - [Removed members cut a digest's tree](bugs/private/removed-members-block-digest.md)
+- [A repeated appointment accepted a replaced administrator's readmission](bugs/private/repeated-appointment-accepts-readmission.md)
 - [A repeated revocation attested a late addition](bugs/private/repeated-revocation-attests-addition.md)
 - [An addition that the appointment lacked ended a removal](bugs/private/replaced-administrator-readmits.md)
+- [A post could be saved without a statement that its readers need](bugs/private/required-statements-truncated.md)
+- [A restart made a restored administrator forget its removal](bugs/private/restart-forgets-restored-removal.md)
 - [A restored administrator's addition had no effect](bugs/private/restored-administrator-addition-lost.md)
+- [A restored administrator denied a disclosure](bugs/private/restored-administrator-denies-disclosure.md)
 - [A restored administrator's removal was undone](bugs/private/restored-administrator-removal-lost.md)
+- [A restored administrator's stream skipped saved posts](bugs/private/restored-administrator-skips-post.md)
 - [A restored backup repeated a removal](bugs/private/restored-backup-repeats-removal.md)
 - [A returning member stopped the streams of two added ones](bugs/private/returning-member-stops-streams.md)
+- [A revocation was confirmed after its sync had failed](bugs/private/revocation-confirmed-after-failed-sync.md)
 - [A revocation was confirmed without being written](bugs/private/revocation-lost-on-full-disk.md)
 - [A revocation voided an addition that the other members had missed](bugs/private/revocation-splits-members.md)
 - [A revocation voided an earlier readmission](bugs/private/revocation-voids-earlier-readmission.md)
@@ -475,9 +562,13 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [A revoked device of 0.1.0 was appointed](bugs/private/revoked-legacy-administrator.md)
 - [A roster change moved megabytes on the live lane](bugs/private/roster-change-floods-links.md)
 - [A short connection saved an open post without the private one before it](bugs/private/short-connection-splits-posts.md)
+- [Short connections never sent a private post](bugs/private/short-connections-never-send.md)
+- [A phone with only short syncs never read a direct message](bugs/private/short-sync-never-decrypts.md)
+- [A removal stayed on the administrator's phone after a successful sync](bugs/private/short-sync-omits-removal.md)
 - [A member's slow clock removes a device that the authority has attested](bugs/private/slow-clock-voids-attested-addition.md)
 - [An appointment from a fast clock beat a later one](bugs/private/stale-appointment-loses-to-future.md)
 - [A revocation or policy is reported as spread over dead links](bugs/private/statement-exit-code-dead-links.md)
+- [A replaced administrator undid a removal that the appointment lacked](bugs/private/stolen-key-undoes-uncopied-removal.md)
 - [An existing `store/` stayed readable for all users](bugs/private/store-directory-readable.md)
 - [A replay released a removed member's unreadable post](bugs/private/suspended-post-blocks-device-stream.md)
 - [A follower decrypted a grant before its withdrawal](bugs/private/unchecked-addition-grants-follower.md)
@@ -485,21 +576,32 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [An addition that was undone or void still granted the keys](bugs/private/undone-readmission-grants-key.md)
 - [An unfollow stranded a removal or a key](bugs/private/unfollow-drops-removal.md)
 - [An authority without a record of its revocation attested a late addition](bugs/private/unrecorded-revocation-attests-addition.md)
+- [Private posts and attachments needed a JDK that accepts unsigned providers](bugs/private/unsigned-provider-refused.md)
 - [The device of a void addition kept posting](bugs/private/void-addition-delivers-posts.md)
 
 ## Bugs: retention
 
 - [An interrupted fetch from an archive never resumed](bugs/retention/archive-interrupted-fetch.md)
+- [Archives deleted by a policy that their neighbors had replaced](bugs/retention/archives-prune-by-replaced-policy.md)
 - [Holders deleted an attachment by a replaced policy (fixed)](bugs/retention/attachment-stale-policy.md)
 - [Behind channel holds other author](bugs/retention/behind-channel-holds-other-author.md)
 - [A branch was pruned before its merge](bugs/retention/branch-pruned-before-merge.md)
 - [Wrong answers in random histories with budgets](bugs/retention/budget-histories.md)
+- [A cache evicted the channel's newest messages](bugs/retention/cache-evicts-newest-messages.md)
+- [Cache forgets saved post](bugs/retention/cache-forgets-saved-post.md)
+- [Readers were not told of a backlog that a cache had skipped](bugs/retention/cache-hides-skipped-backlog.md)
+- [A cache skipped a backlog that fitted, and downloaded one that did not](bugs/retention/cache-skips-wrong-backlogs.md)
 - [counter_version_off_order](bugs/retention/counter-version-off-order.md)
 - [`covered_branch_follows_merge`](bugs/retention/covered-branch-follows-merge.md)
 - [damage_below_peers_floor_fills_disk](bugs/retention/damage-below-peers-floor-fills-disk.md)
+- [A post that was pruned while damaged was delivered again](bugs/retention/damaged-message-has-no-tombstone.md)
 - [Dropped floor request](bugs/retention/dropped-floor-request.md)
 - [An unfollow by editing the file kept since](bugs/retention/edited-unfollow-keeps-since.md)
+- [One eviction made a cache omit an author's new posts](bugs/retention/evict-saturates-filter.md)
 - [A cache reported its evicted messages as an unread gap](bugs/retention/evicted-acknowledgement.md)
+- [Evicted post stays stored](bugs/retention/evicted-post-stays-stored.md)
+- [Evidence outlasted the retention of its backlog](bugs/retention/expired-backlog-stays-behind.md)
+- [`set-retention` confirmed an extension that no holder had](bugs/retention/extension-confirmed-without-holders.md)
 - [forgotten_detached_head_returns](bugs/retention/forgotten-detached-head-returns.md)
 - [fork_above_pruned_prefix](bugs/retention/fork-above-pruned-prefix.md)
 - [The search for a fork repeats forever below its peers' floor](bugs/retention/fork-search-below-peers-floor.md)
@@ -507,6 +609,7 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [former_since_replica_blocks_saving](bugs/retention/former-since-replica-blocks-saving.md)
 - [A full disk could not prune](bugs/retention/full-disk-blocks-pruning.md)
 - [A full disk missed the end of retention](bugs/retention/full-disk-misses-retention-off.md)
+- [A future version from another copy of the authority beat the end of retention](bugs/retention/future-policy-beats-retention-off.md)
 - [`hidden_branch_is_delivered`](bugs/retention/hidden-branch-is-delivered.md)
 - [`hidden_fork_copy_order`](bugs/retention/hidden-fork-copy-order.md)
 - [hidden_history_exposes_fork](bugs/retention/hidden-history-exposes-fork.md)
@@ -520,9 +623,11 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [`kept_branch_follows_merge`](bugs/retention/kept-branch-follows-merge.md)
 - [Each pruning of a large archive was cancelled](bugs/retention/large-archive-never-pruned.md)
 - [A late first link postponed pruning by an hour](bugs/retention/late-link-skips-pruning.md)
+- [A limited device gave no floor, so nobody could fetch from it](bugs/retention/limited-holder-withholds-floors.md)
 - [A pruned log depended on files that were documented as derived](bugs/retention/lost-runs-drop-retained-log.md)
 - [`lowered_since_misses_fork`](bugs/retention/lowered-since-misses-fork.md)
 - [outvoted_floor_order](bugs/retention/outvoted-floor-order.md)
+- [The tombstones of own posts displaced every message of a cache](bugs/retention/own-tombstones-exceed-limit.md)
 - [paused_followers_hide_posts](bugs/retention/paused-followers-hide-posts.md)
 - [`paused_since_follower_blocks_saving`](bugs/retention/paused-since-follower-blocks-saving.md)
 - [Previews had messages that `since` excludes](bugs/retention/preview-shows-excluded.md)
@@ -607,6 +712,7 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 ## Bugs: saving
 
 - [An archive of a busy channel was visited without end](bugs/saving/archive-visit-loop.md)
+- [Sixteen busy replicas kept a seventeenth channel from being saved](bugs/saving/busy-replicas-starve-channel.md)
 - [A logged post whose outbox block was damaged was never saved](bugs/saving/damaged-outbox-forgets-logged-post.md)
 - [A replica acknowledged posts before its large log was checked](bugs/saving/damaged-replica-acknowledges-unchecked.md)
 - [doctor reported a repaired own feed](bugs/saving/doctor-stale-own-feed.md)
@@ -629,7 +735,10 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [An unfollowed channel with a retention period was never copied](bugs/saving/retained-archive-never-copied.md)
 - [UNSAVED was 0 after the holders were revoked](bugs/saving/retire-after-holders-revoked.md)
 - [`retire` counted peers that had pruned before retention was turned off](bugs/saving/retire-counts-pruned-holders.md)
+- [`retire` counted a holder that had left and lost its disk](bugs/saving/retire-counts-replaced-disk.md)
 - [`retire` counted acknowledgements from before a removal](bugs/saving/retire-counts-stale-acknowledgement.md)
+- [`retire` counted peers that had pruned before an upgrade, or had pruned posts of 0.1.0](bugs/saving/retire-counts-unproven-pruning.md)
+- [`retire` and an unfollow dropped a release in an empty log](bugs/saving/retire-drops-release.md)
 - [`retire` succeeded before the only key grant was decrypted](bugs/saving/retire-during-grant-delay.md)
 - [`retire` ignored a removal that followed its acknowledgements](bugs/saving/retire-ignores-later-removal.md)
 - [Retiring the holders of a finished channel one by one lost it](bugs/saving/retire-last-holders.md)
@@ -637,6 +746,7 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [`retire` lost the only copy of a retention policy](bugs/saving/retire-loses-retention-off.md)
 - [`retire` succeeded on the only copy of a revocation](bugs/saving/retire-loses-revocation.md)
 - [`retire` confirmed only the first 1,024 statements of a channel](bugs/saving/retire-omits-statements.md)
+- [`retire` omitted the messages below a floor from peers](bugs/saving/retire-omits-superseded-history.md)
 - [`retire` never counted a paused member for a wholly pruned log](bugs/saving/retire-pruned-log-paused-member.md)
 - [Two retiring devices confirmed a revocation to each other](bugs/saving/retire-together-loses-revocation.md)
 - [A retiring device counted a neighbor behind a dead link](bugs/saving/retire-trusts-dead-link.md)
@@ -648,6 +758,8 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [A post stayed stored after an unfollow and a revocation](bugs/saving/revoked-holder-after-unfollow.md)
 - [A post with a revoked holder was not listed](bugs/saving/revoked-holder-unlisted-post.md)
 - [A revoked node confirms a revocation that it cannot spread](bugs/saving/revoked-node-confirms-revocation.md)
+- [A saved post was `stored` again after a power loss](bugs/saving/save-reported-before-its-record.md)
+- [`baltic status` counted the copy of an erased peer](bugs/saving/status-counts-erased-peer.md)
 - [An author that stopped at once never replaced revoked holders](bugs/saving/stopped-author-never-resaves.md)
 - [Posts in an unfollowed channel were never saved again](bugs/saving/unfollowed-author-never-resaves.md)
 - [The status of an unfollowed channel's listed post was unavailable](bugs/saving/unfollowed-post-status.md)
@@ -674,15 +786,18 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [An empty `versions/ID` file makes `set-retention` print a stack trace](bugs/store/empty-version-file-stack-trace.md)
 - [A pruning that met a read error deleted the index files](bugs/store/failed-pruning-deletes-index.md)
 - [One channel's failing syncs broke the list of unsaved posts](bugs/store/failing-channel-breaks-post-list.md)
+- [A holder kept acknowledging after another program had filled its disk](bugs/store/filled-disk-keeps-acknowledging.md)
 - [A forgotten message stayed a gap of the device stream after its repair](bugs/store/forgotten-repair-stays-gap.md)
 - [The address file was a condition for starting](bugs/store/full-disk-address-file-stops-node.md)
 - [A backup missed a segment that was being compressed](bugs/store/hot-backup-compressed-segment.md)
+- [A hung sync of `outbox` or `state` stopped acknowledgements](bugs/store/hung-outbox-sync-stops-acknowledgements.md)
 - [A hung sync of `outbox` or `state` stopped all deliveries](bugs/store/hung-outbox-sync-stops-deliveries.md)
 - [A hung sync was reported as healthy, and blocked other channels' commands](bugs/store/hung-sync-reported-as-healthy.md)
 - [One hung sync stalled every channel](bugs/store/hung-sync-stalls-other-channels.md)
 - [A backup by the application released the lock](bugs/store/in-process-backup-releases-lock.md)
 - [Damage to the index failed reads](bugs/store/index-damage-fails-read.md)
 - [Index damage went unreported if its rebuild ended first](bugs/store/index-damage-unreported.md)
+- [`.index` stayed short after a full disk had recovered](bugs/store/index-file-stayed-short-after-a-full-disk.md)
 - [A power loss left a hole in an index file below the checkpoint](bugs/store/index-hole-below-checkpoint.md)
 - [A large log without its index did not open on a full disk](bugs/store/large-store-full-disk.md)
 - [A long read error after a kill misordered an author's channels](bugs/store/long-read-error-breaks-post-order.md)
@@ -697,11 +812,15 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [A read error dropped the holders of saved posts](bugs/store/read-error-forgets-saved-posts.md)
 - [A short read error hid an intact log until a restart](bugs/store/read-error-hides-intact-log.md)
 - [A read error at an opening truncated the log](bugs/store/read-error-truncates-log.md)
+- [On a read-only mount the device stream failed, and commands found no node](bugs/store/read-only-mount-fails-device-stream.md)
 - [A buffered post was stranded when its predecessors returned](bugs/store/recovered-log-strands-buffered-post.md)
 - [A restart trusted the pages of a failed sync](bugs/store/restart-after-failed-sync.md)
 - [A restore let a second node start](bugs/store/second-node-after-store-moved.md)
+- [A short read error at the start left the node read-only](bugs/store/short-read-error-stays-read-only.md)
 - [A checkpoint of a former order repeated messages in the device stream](bugs/store/stale-order-checkpoint-repeats-messages.md)
+- [A leftover `wal` overwrote the posts of a restored backup](bugs/store/stale-wal-overwrites-backup.md)
 - [A failed lookup erased the outbox](bugs/store/stat-error-erases-outbox.md)
+- [`status` showed 0 unsaved while the attachments could not be listed](bugs/store/unlisted-attachments-show-zero-unsaved.md)
 - [One channel's file stopped the node](bugs/store/unopenable-file-stops-node.md)
 - [A log that could not be opened reported 0 messages](bugs/store/unopened-log-reports-zero-messages.md)
 - [A log that could not be opened stopped the device stream](bugs/store/unopened-log-stops-device-stream.md)
@@ -709,5 +828,8 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [An unreadable `state` hid an intact log](bugs/store/unreadable-channel-state-hides-log.md)
 - [A read error dropped a post's dependency on another channel](bugs/store/unreadable-head-drops-dependency.md)
 - [An unreadable repair was not repeated](bugs/store/unreadable-repair-never-repeated.md)
+- [`store/reserve` was empty after a power loss](bugs/store/unsynced-reserve.md)
+- [A full or read-only disk hid the messages that only `wal` had](bugs/store/unwritable-disk-omits-wal.md)
 - [The first start after the upgrade could stop all syncs](bugs/store/upgrade-stops-syncs.md)
 - [A floor of format 3 was rewritten only at an opening](bugs/store/upgraded-floor-not-rewritten.md)
+- [Damage to the first block of `wal` dropped all its entries](bugs/store/wal-first-block.md)
