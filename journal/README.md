@@ -562,7 +562,7 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [A revoked device of 0.1.0 was appointed](bugs/private/revoked-legacy-administrator.md)
 - [A roster change moved megabytes on the live lane](bugs/private/roster-change-floods-links.md)
 - [A short connection saved an open post without the private one before it](bugs/private/short-connection-splits-posts.md)
-- [Short connections never sent a private post](bugs/private/short-connections-never-send.md)
+- [Short connections never send a private post](bugs/private/short-connections-never-send.md)
 - [A phone with only short syncs never read a direct message](bugs/private/short-sync-never-decrypts.md)
 - [A removal stayed on the administrator's phone after a successful sync](bugs/private/short-sync-omits-removal.md)
 - [A member's slow clock removes a device that the authority has attested](bugs/private/slow-clock-voids-attested-addition.md)
@@ -783,6 +783,7 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [A damaged replica acknowledged posts that it could not serve](bugs/store/damaged-replica-acknowledges.md)
 - [The device stream delivered from unsynced records](bugs/store/device-cursor-lost-after-full-disk.md)
 - [The device stream continued at its old offset in a replaced log](bugs/store/device-stream-log-replaced.md)
+- [`node run` did not restart after the repair of a read-only disk](bugs/store/early-failure-prevents-automatic-restart.md)
 - [An empty `versions/ID` file makes `set-retention` print a stack trace](bugs/store/empty-version-file-stack-trace.md)
 - [A pruning that met a read error deleted the index files](bugs/store/failed-pruning-deletes-index.md)
 - [One channel's failing syncs broke the list of unsaved posts](bugs/store/failing-channel-breaks-post-list.md)

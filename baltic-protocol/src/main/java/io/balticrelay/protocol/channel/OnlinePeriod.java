@@ -2,12 +2,7 @@ package io.balticrelay.protocol.channel;
 
 /** The time for which a device has had a responsive link, without a suspension. */
 public final class OnlinePeriod {
-  /** A longer interval between two updates may include a suspension or a stall. */
-  private static final int MAX_UPDATE_INTERVAL_MILLIS = 1_000;
-
   private final NodeContext context;
-  private long totalMillis;
-  private long updateMillis;
   private boolean isOnline;
   private long startMillis;
   private long number;
@@ -26,15 +21,7 @@ public final class OnlinePeriod {
       resumeCount = newResumeCount;
       startMillis = context.getTimeMillis();
       number++;
-    } else if (isOnline) {
-      totalMillis += Math.min(context.getTimeMillis() - updateMillis, MAX_UPDATE_INTERVAL_MILLIS);
     }
-    updateMillis = context.getTimeMillis();
-  }
-
-  /** Returns the sum of the periods of this process, up to the last {@link #updateState}. */
-  public long getTotalMillis() {
-    return totalMillis;
   }
 
   /** Returns a value that changes whenever a period starts or ends. */

@@ -15,16 +15,10 @@ import java.util.Map;
  * statements that this device opened during the round. No earlier comparison counts: the device may
  * have been cut off since, without having noticed. The first links of an {@link OnlinePeriod} may
  * all lead to devices that have missed the same removal, so a round also waits for later ones.
- * Shorter periods since the start of the round add up, if a carrier beyond the LAN answers.
  */
 public final class RosterCheck {
   /** The longest wait for a peer that does not finish its comparison while another has. */
   private static final int PEER_TIMEOUT_MILLIS = 30_000;
-
-  /** The part of the required time online that must be in the present period. */
-  private static final int MIN_PERIOD_MILLIS = 2_000;
-
-  private static final int SAMPLE_MILLIS = 500;
 
   private final Channel channel;
   private final NodeContext context;
@@ -33,13 +27,6 @@ public final class RosterCheck {
   private long round;
   private long periodNumber;
   private long firstAnswerMillis = -1;
-  private boolean hasAnswerBeyondLan;
-
-  /** Whether the comparisons have begun before the period had the required length. */
-  private boolean hasEarlyComparisons;
-
-  /** The value of {@link OnlinePeriod#getTotalMillis} at which the wait has begun. */
-  private long startTotalMillis;
 
   private static final class PeerState {
     long comparedRound = -1;
@@ -57,26 +44,8 @@ public final class RosterCheck {
 
   /** Voids all comparisons so far. */
   public void startRound() {
-    resumeRound(0);
-  }
-
-  /** Like {@link #startRound}, with the {@link #getOnlineMillis} of an earlier process. */
-  public void resumeRound(long onlineMillis) {
-    context.getOnlinePeriod().updateState();
-    startTotalMillis = context.getOnlinePeriod().getTotalMillis() - onlineMillis;
-    voidComparisons();
-  }
-
-  /** Returns the time online since the start of the round, over all periods. */
-  public long getOnlineMillis() {
-    return context.getOnlinePeriod().getTotalMillis() - startTotalMillis;
-  }
-
-  private void voidComparisons() {
     round++;
     firstAnswerMillis = -1;
-    hasAnswerBeyondLan = false;
-    hasEarlyComparisons = false;
   }
 
   /** Opens the comparisons that the round lacks, and returns whether it is complete. */
@@ -85,31 +54,18 @@ public final class RosterCheck {
     period.updateState();
     if (periodNumber != period.getNumber()) {
       periodNumber = period.getNumber();
-      voidComparisons();
+      startRound();
     }
     peers.keySet().removeIf(peer -> !peer.isOpen());
     long onlineMillis = period.getDurationMillis();
-    int requiredMillis = context.getPrivacyPolicy().getRequiredOnlineMillis();
+    long remainingMillis = context.getPrivacyPolicy().getRequiredOnlineMillis() - onlineMillis;
     if (onlineMillis < 0) {
       return false;
-    } else if (onlineMillis >= requiredMillis || channel.getRole() == Channel.Role.ARCHIVE) {
+    } else if (remainingMillis > 0 && channel.getRole() != Channel.Role.ARCHIVE) {
       // An archive does not wait: it searches for no carriers, and its visitors leave soon.
-      if (hasEarlyComparisons) {
-        voidComparisons();
-      }
-      return advanceComparisons(onlineMillis);
-    }
-    progressTimer.scheduleWithin(Math.min(SAMPLE_MILLIS, requiredMillis - onlineMillis));
-    if (getOnlineMillis() < requiredMillis
-        || onlineMillis < MIN_PERIOD_MILLIS
-        || context.getOverlay().isLanEntryPending()) {
+      progressTimer.scheduleWithin(remainingMillis);
       return false;
     }
-    hasEarlyComparisons = true;
-    return advanceComparisons(onlineMillis) && hasAnswerBeyondLan;
-  }
-
-  private boolean advanceComparisons(long onlineMillis) {
     long nowMillis = context.getTimeMillis();
     boolean isPeerAwaited = false;
     for (ChannelPeer peer : channel.getPeers()) {
@@ -139,7 +95,6 @@ public final class RosterCheck {
           if (requestRound == round && firstAnswerMillis < 0) {
             firstAnswerMillis = context.getTimeMillis();
           }
-          hasAnswerBeyondLan |= requestRound == round && !peer.getLink().getNeighbor().isOnLan();
           progressTimer.scheduleWithin(0);
         });
   }

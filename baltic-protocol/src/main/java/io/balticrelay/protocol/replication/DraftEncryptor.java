@@ -38,7 +38,6 @@ final class DraftEncryptor {
   private final DraftRewriter rewriter;
   private final Timer retryTimer;
   private final RosterCheck rosterCheck;
-  private final StoredRosterWait storedWait;
 
   /** The unencrypted drafts that existed when the present round of {@link #rosterCheck} began. */
   private final Set<Post> coveredDrafts = Collections.newSetFromMap(new IdentityHashMap<>());
@@ -62,7 +61,6 @@ final class DraftEncryptor {
     this.statements = statements;
     this.guard = guard;
     this.rosterCheck = new RosterCheck(channel, retryTimer);
-    this.storedWait = new StoredRosterWait(channel, rosterCheck);
   }
 
   boolean needsKey(Post draft) {
@@ -77,7 +75,6 @@ final class DraftEncryptor {
     boolean isChecked = checkRoster(drafts);
     channel.setWaitingForRoster(!isChecked);
     if (!isChecked) {
-      storedWait.storeProgress();
       return;
     }
     rewriter.rewriteDrafts(drafts, maxCount, this::encryptDraft);
@@ -141,7 +138,8 @@ final class DraftEncryptor {
   private boolean checkRoster(Deque<Post> drafts) {
     if (!coveredDrafts.contains(drafts.getFirst())) {
       coveredDrafts.clear();
-      coveredDrafts.addAll(storedWait.startRound(drafts));
+      coveredDrafts.addAll(drafts);
+      rosterCheck.startRound();
     }
     return rosterCheck.advanceRound()
         && (guard.isComparisonConclusive()

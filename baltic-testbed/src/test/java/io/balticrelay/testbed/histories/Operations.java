@@ -94,7 +94,6 @@ final class Operations {
     addOperation(Feature.SHORT_SYNCS, 5, shortSyncs::syncAndClose);
     ShortProcessSteps shortProcesses = new ShortProcessSteps(world);
     addOperation(Feature.SHORT_PROCESSES, 3, shortProcesses::interruptComparisons);
-    addOperation(Feature.SHORT_PROCESSES, 2, shortProcesses::postInShortProcesses);
   }
 
   private void addOperation(Feature feature, int weight, Operation operation) {

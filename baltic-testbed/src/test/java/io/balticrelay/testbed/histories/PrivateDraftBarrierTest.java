@@ -29,9 +29,6 @@ class PrivateDraftBarrierTest {
   /** Less than the time online that a roster check requires. */
   private static final int SHORT_CONNECTION_MILLIS = 5_000;
 
-  /** Too short for a roster check, however many such connections add up. */
-  private static final int MINIMAL_CONNECTION_MILLIS = 1_900;
-
   private World world;
   private Device reader;
   private Device author;
@@ -146,10 +143,10 @@ class PrivateDraftBarrierTest {
     author.setDisconnected(true);
     postText(channel, "private1");
     PostReceipt receipt = postText("open", "open2");
-    for (int connectionCount = 0; connectionCount < 32; connectionCount++) {
+    for (int connectionCount = 0; connectionCount < 12; connectionCount++) {
       world.runFor(SETTLE_MILLIS);
       author.setDisconnected(false);
-      world.runFor(MINIMAL_CONNECTION_MILLIS);
+      world.runFor(SHORT_CONNECTION_MILLIS);
       author.setDisconnected(true);
     }
 

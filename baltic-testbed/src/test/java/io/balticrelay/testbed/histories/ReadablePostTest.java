@@ -119,6 +119,9 @@ final class ReadablePostTest extends PrivateChannelFixture {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
+  @ExpectedFailure(
+      bug = "a roster check needs 8 s of one connection",
+      failurePattern = "could not find .*first")
   void shortConnectionsAddUpToARosterCheck(boolean isRestarted) throws IOException {
     addMember(member);
     followChannel(member);

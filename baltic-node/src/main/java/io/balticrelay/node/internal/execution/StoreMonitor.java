@@ -5,6 +5,7 @@ import io.balticrelay.node.StorageStatus;
 import io.balticrelay.protocol.port.Scheduler;
 import io.balticrelay.protocol.port.StoreException;
 import io.balticrelay.store.DiskUsage;
+import io.balticrelay.store.ReadOnlyStores;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -50,7 +51,10 @@ public final class StoreMonitor {
 
   /** Reports {@code notice} as the recent failure if there is no other. */
   public synchronized StorageStatus createStatus(DiskUsage usage, @Nullable String notice) {
-    boolean isRecent = scheduler.getTimeMillis() - lastFailureMillis < RECENT_FAILURE_MILLIS;
+    // A read-only store causes further failures, which must not hide it.
+    boolean isRecent =
+        scheduler.getTimeMillis() - lastFailureMillis < RECENT_FAILURE_MILLIS
+            && !ReadOnlyStores.isReadOnlyReason(notice);
     return new StorageStatus(
         usage.storeBytes(),
         usage.usableBytes(),
