@@ -156,6 +156,7 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [An app from the docs](measurements/app-from-the-docs.md)
 - [The baseline](measurements/baseline.md)
 - [The closing runs of the known bugs](measurements/closing-runs.md)
+- [The cost of the first fixes after 0.2.0](measurements/cost-of-fixes-after-0.2.0.md)
 - [What the fixes since c5910364 cost together](measurements/cost-of-fixes.md)
 - [What the design review's deletions saved](measurements/deletions.md)
 - [Audit of the documents](measurements/document-audit.md)

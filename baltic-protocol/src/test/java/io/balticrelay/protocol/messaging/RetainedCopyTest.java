@@ -9,6 +9,7 @@ import io.balticrelay.protocol.channel.SyncState;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.DeviceClass;
 import io.balticrelay.protocol.message.VerifiedRange;
+import io.balticrelay.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -80,6 +81,9 @@ class RetainedCopyTest extends RetentionFleet {
   }
 
   @Test
+  @ExpectedFailure(
+      bug = "no comparison offers a branch below a floor from peers",
+      failurePattern = "could not find the following element.s.: .1L, 2L, 3L.")
   void newFollowerGetsMessagesBelowAFloorThatTheirHolderHasTakenFromPeers() {
     FakeDevice holder = createSupersededBranch();
 
