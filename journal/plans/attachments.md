@@ -19,6 +19,6 @@ with them. It is the second slowest return, so the +18% of seed 4361 was noise.
 1. Opens at once: let a saturated holder offer each chunk to only two or three clients at first, and let a reader take a second proxy.
    A few opens take over 3 s, which is the timeout of a stalled download; they are untraced.
 2. Run more histories from 4000000000000, and time the device stream in `scripts/benchmarks/measure_attachments.py`.
-3. Nothing scrubs pinned files, and one author can fill a quota.
+3. One author can fill a quota.
 4. An author keeps a record for each saved attachment until retention ends it, also without the copy.
 5. In a large channel a reader has one proxy, so a large attachment arrives at that laptop's uplink rate, and a range makes the proxy fetch from the start.

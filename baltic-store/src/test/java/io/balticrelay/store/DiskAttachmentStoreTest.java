@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.balticrelay.protocol.attachment.AttachmentId;
 import io.balticrelay.protocol.attachment.AttachmentRole;
-import io.balticrelay.protocol.attachment.AttachmentStore.SpaceCheck;
+import io.balticrelay.protocol.attachment.AttachmentStore.SpaceMargin;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.port.StoreException;
 import io.balticrelay.store.attachment.AttachmentWriter;
@@ -23,10 +23,13 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Verification, durability and space of the attachment files. */
 class DiskAttachmentStoreTest {
@@ -69,8 +72,9 @@ class DiskAttachmentStoreTest {
   private static DiskAttachmentStore openAttachments(TestStore store) {
     return new DiskAttachmentStore(
         store.store.getContext(),
-        List.of(Runnable::run),
         Runnable::run,
+        Runnable::run,
+        task -> {},
         DiskAttachmentStoreTest::createSha256,
         () -> 0);
   }
@@ -85,8 +89,16 @@ class DiskAttachmentStoreTest {
 
   private BitSet scanBlocks() {
     BitSet chunks = new BitSet();
-    attachments.scanBlocks(id, SpaceCheck.READER, chunks::or, failures::add);
+    attachments.scanBlocks(id, id.getAllChunks(), chunks::or, failures::add);
     return chunks;
+  }
+
+  /** Returns the deficit. */
+  private long reserveSpace(AttachmentId target) {
+    AtomicLong deficitBytes = new AtomicLong(-1);
+    attachments.reserveSpace(
+        target, target.getTotalBytes(), SpaceMargin.READER, deficitBytes::set, failures::add);
+    return deficitBytes.get();
   }
 
   private int writeBlocks(AttachmentId target, int firstIndex, List<ByteBuffer> written) {
@@ -103,7 +115,7 @@ class DiskAttachmentStoreTest {
 
   @Test
   void refusesEveryAlteredShortenedOrMovedBlock() {
-    scanBlocks();
+    reserveSpace(id);
     byte[] intact = blocks.get(2).array();
     for (int position = 0;
         position < intact.length;
@@ -126,7 +138,7 @@ class DiskAttachmentStoreTest {
         List.of(
             new AttachmentId(new ChannelId(8), id.size(), id.hash()),
             new AttachmentId(id.channel(), id.size() + 1, id.hash()))) {
-      attachments.scanBlocks(other, SpaceCheck.READER, chunks -> {}, failures::add);
+      reserveSpace(other);
 
       assertThat(writeBlocks(other, 0, blocks)).isZero();
     }
@@ -134,7 +146,7 @@ class DiskAttachmentStoreTest {
 
   @Test
   void syncsBlocksAndBothDirectoriesBeforeAPutOrAPinEnds() {
-    scanBlocks();
+    reserveSpace(id);
     writeBlocks(id, 0, blocks);
     holder.disk.syncedSizes.clear();
 
@@ -149,15 +161,63 @@ class DiskAttachmentStoreTest {
         .containsExactly(Map.entry(id, AttachmentRole.PINNED));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rewritesEachBlockAfterAFailedSync(boolean isRestarted) {
+    reserveSpace(id);
+    writeBlocks(id, 0, blocks);
+    holder.disk.isSyncFailing = true;
+    assertThat(pinAttachment()).isFalse();
+    holder.disk.isSyncFailing = false;
+    attachments = isRestarted ? openAttachments(holder) : attachments;
+    holder.disk.freeBytes = id.getTotalBytes();
+
+    assertThat(pinAttachment()).isTrue();
+
+    assertThat(holder.disk.freeBytes).isZero();
+    // A second receipt needs no write.
+    assertThat(pinAttachment()).isTrue();
+  }
+
   @Test
-  void trustsNoSyncAfterAFailedOne() {
-    scanBlocks();
+  void pinsNoFileWhoseBlocksAFailedSyncHasDropped() throws IOException {
+    reserveSpace(id);
     writeBlocks(id, 0, blocks);
     holder.disk.isSyncFailing = true;
     assertThat(pinAttachment()).isFalse();
     holder.disk.isSyncFailing = false;
 
+    Files.write(holder.directory.resolve("attachments/" + id + ".partial"), new byte[100]);
+
     assertThat(pinAttachment()).isFalse();
+  }
+
+  @Test
+  void hungOperationsDelayOnlyTheirOwnAttachments() {
+    List<Runnable> workers = new ArrayList<>();
+    List<Runnable> delayedTasks = new ArrayList<>();
+    attachments =
+        new DiskAttachmentStore(
+            author.store.getContext(),
+            workers::add,
+            Runnable::run,
+            delayedTasks::add,
+            DiskAttachmentStoreTest::createSha256,
+            () -> 0);
+    attachments.listAttachments();
+    for (int size = 0; size < 4; size++) {
+      attachments.recordUse(new AttachmentId(id.channel(), size, id.hash()));
+      attachments.recordUse(new AttachmentId(id.channel(), size, id.hash()));
+    }
+    List<ByteBuffer> readBlocks = new ArrayList<>();
+    attachments.readBlocks(id, 0, CHUNK_COUNT, readBlocks::addAll);
+    assertThat(workers).hasSize(4);
+
+    delayedTasks.get(0).run();
+    assertThat(workers).hasSize(5);
+    workers.get(4).run();
+
+    assertThat(readBlocks).isEqualTo(blocks);
   }
 
   @Test
@@ -165,14 +225,14 @@ class DiskAttachmentStoreTest {
     holder.disk.fillVolume(holder.directory);
     holder.disk.capacityBytes += (8 << 20) + 2 * AttachmentId.CHUNK_BYTES;
 
-    scanBlocks();
+    assertThat(reserveSpace(id)).isPositive();
     try (AttachmentWriter writer = attachments.createWriter()) {
       writer.appendChunk(createChunk(0));
       assertThatThrownBy(() -> writer.appendChunk(createChunk(1)))
           .isInstanceOfSatisfying(StoreException.class, failures::add);
     }
 
-    assertThat(failures).hasSize(2).allMatch(StoreException::isDiskFull);
+    assertThat(failures).hasSize(1).allMatch(StoreException::isDiskFull);
     assertThat(holder.directory.resolve("attachments")).isEmptyDirectory();
   }
 

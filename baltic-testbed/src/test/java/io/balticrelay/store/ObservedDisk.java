@@ -41,7 +41,9 @@ final class ObservedDisk extends Disk {
 
   @Override
   public long readUsableBytes(Path directory) {
-    return unsyncedWrites.getWriteFault() == WriteFault.FULL ? 0 : super.readUsableBytes(directory);
+    long usableBytes =
+        unsyncedWrites.getWriteFault() == WriteFault.FULL ? 0 : unsyncedWrites.measureUsableBytes();
+    return usableBytes < 0 ? super.readUsableBytes(directory) : usableBytes;
   }
 
   @Override

@@ -1,7 +1,9 @@
 package io.balticrelay.store;
 
+import io.balticrelay.store.file.Disk;
 import io.balticrelay.testbed.fleet.FileTrees;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -32,6 +34,7 @@ public final class UnsyncedWrites {
   private final Set<Path> syncedEntries = new HashSet<>();
 
   private long syncCount;
+  private long attachmentCapacityBytes = -1;
   private WriteFault writeFault = WriteFault.NONE;
 
   /** Why the file system refuses the store's writes. */
@@ -53,9 +56,37 @@ public final class UnsyncedWrites {
     this.writeFault = writeFault;
   }
 
+  /** Makes the free space {@code byteCount}, less what the attachments take. */
+  public void setAttachmentCapacity(long byteCount) {
+    attachmentCapacityBytes = byteCount;
+  }
+
+  /** Returns -1 without a {@link #setAttachmentCapacity}. Sectors of zeros count as holes. */
+  public long measureUsableBytes() {
+    if (attachmentCapacityBytes < 0) {
+      return -1;
+    }
+    long usableBytes = attachmentCapacityBytes;
+    byte[] hole = new byte[SECTOR_BYTES];
+    try {
+      Path directory = storeDirectory.resolve("attachments");
+      for (String name : Disk.listFileNames(directory)) {
+        byte[] bytes = Files.readAllBytes(directory.resolve(name));
+        for (int start = 0; start < bytes.length; start += SECTOR_BYTES) {
+          int length = Math.min(SECTOR_BYTES, bytes.length - start);
+          usableBytes -= Arrays.equals(bytes, start, start + length, hole, 0, length) ? 0 : length;
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return Math.max(0, usableBytes);
+  }
+
   public UnsyncedWrites copyWrites() {
     UnsyncedWrites copy = new UnsyncedWrites(storeDirectory);
     copy.writeFault = writeFault;
+    copy.attachmentCapacityBytes = attachmentCapacityBytes;
     copy.syncedContents.putAll(syncedContents);
     copy.syncedEntries.addAll(syncedEntries);
     return copy;

@@ -31,6 +31,7 @@ final class RequestBody extends InputStream {
   private final CompletableFuture<Void> end = new CompletableFuture<>();
 
   private int bufferedBytes;
+  private long unreadDeclaredBytes;
   private boolean needsContinue;
   private boolean isComplete;
   private boolean isDiscarded;
@@ -39,6 +40,17 @@ final class RequestBody extends InputStream {
   RequestBody(Channel connection, boolean needsContinue) {
     this.connection = connection;
     this.needsContinue = needsContinue;
+  }
+
+  /** Must precede the first read. */
+  synchronized void setDeclaredLength(long byteCount) {
+    unreadDeclaredBytes = byteCount;
+  }
+
+  /** Returns the rest of the declared length, by which a put decides whether it can fit. */
+  @Override
+  public synchronized int available() {
+    return (int) Math.max(bufferedBytes, Math.min(Integer.MAX_VALUE, unreadDeclaredBytes));
   }
 
   /** Copies the next part. Runs on the event loop. */
@@ -129,6 +141,7 @@ final class RequestBody extends InputStream {
       resumeReading();
     }
     bufferedBytes -= byteCount;
+    unreadDeclaredBytes -= byteCount;
     return byteCount;
   }
 

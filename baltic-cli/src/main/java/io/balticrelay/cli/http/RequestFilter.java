@@ -63,6 +63,7 @@ final class RequestFilter extends ChannelInboundHandlerAdapter {
     }
     if (message instanceof HttpRequest request && bodyKind == Router.BodyKind.STREAMED) {
       openBody = new RequestBody(context.channel(), HttpUtil.is100ContinueExpected(request));
+      openBody.setDeclaredLength(HttpUtil.getContentLength(request, 0L));
       context.fireChannelRead(new StreamedRequest(request, openBody));
     } else {
       context.fireChannelRead(message);

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
@@ -125,32 +126,43 @@ final class AttachmentDownload extends Transfer {
     dueChunks.clear();
     store.scanBlocks(
         id,
-        demands.stream()
-                .allMatch(
-                    demand ->
-                        demand.getPurpose() == Demand.Purpose.PIN
-                            || demand.getPurpose() == Demand.Purpose.PROXY)
-            ? AttachmentStore.SpaceCheck.HOLDER
-            : AttachmentStore.SpaceCheck.READER,
+        id.getAllChunks(),
         intactChunks -> {
           isScanning = false;
           isScanned = true;
           storedChunks.clear();
-          storedChunks.or(intactChunks);
-          reportProgress();
+          demands.forEach(demand -> demand.hasSpace = false);
+          addStoredChunks(intactChunks);
         },
         failure -> {
           isScanning = false;
+          isScanned = false;
           reportFailure(failure);
         });
+  }
+
+  BitSet getStoredChunks() {
+    return (BitSet) storedChunks.clone();
+  }
+
+  void addStoredChunks(BitSet intactChunks) {
+    storedChunks.or(intactChunks);
+    reportProgress();
+  }
+
+  /** Returns a new set of the chunks that are not stored, and that a selected demand needs. */
+  BitSet getMissingChunks(Predicate<Demand> isSelected) {
+    BitSet chunks = new BitSet();
+    demands.stream().filter(isSelected).forEach(each -> chunks.set(each.firstIndex, each.endIndex));
+    chunks.andNot(storedChunks);
+    return chunks;
   }
 
   /** Follows a change of the demands, the links or the time. */
   void updateState() {
     dueChunks.clear();
     if (!isScanning && !isClosed) {
-      demands.forEach(demand -> dueChunks.set(demand.firstIndex, demand.endIndex));
-      dueChunks.andNot(storedChunks);
+      dueChunks.or(getMissingChunks(demand -> demand.hasSpace));
     }
     if (hasDueChunks()) {
       sources.updateSources(dueChunks, demands);
@@ -158,7 +170,7 @@ final class AttachmentDownload extends Transfer {
     }
   }
 
-  private void reportProgress() {
+  void reportProgress() {
     updateState();
     if (!isClosed) {
       listener.onProgress(this);

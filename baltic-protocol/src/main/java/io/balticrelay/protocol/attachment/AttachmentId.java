@@ -6,6 +6,7 @@ import io.balticrelay.protocol.message.Hash;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -65,6 +66,13 @@ public record AttachmentId(ChannelId channel, long size, Hash hash) {
   /** Returns the size of all blocks. */
   public long getTotalBytes() {
     return size + (long) getChunkCount() * (TAG_BYTES + getPathBytes());
+  }
+
+  /** Returns a new set of all chunk indexes. */
+  public BitSet getAllChunks() {
+    BitSet chunks = new BitSet();
+    chunks.set(0, getChunkCount());
+    return chunks;
   }
 
   /** Returns the encoding in hexadecimal, which is valid in a file name. */

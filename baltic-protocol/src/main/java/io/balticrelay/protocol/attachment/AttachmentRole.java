@@ -1,6 +1,6 @@
 package io.balticrelay.protocol.attachment;
 
-/** Why a device stores an attachment, in ascending order. Only a handover lowers a role. */
+/** Why a device stores an attachment, in ascending order. */
 public enum AttachmentRole {
   /** In the cache, and possibly incomplete. */
   PARTIAL,

@@ -63,7 +63,6 @@ public final class AttachmentService {
             periods,
             id -> !isLimited.test(id.channel()),
             this::onPinned);
-    table.trimCache(Set.of());
     AttachmentPruner pruner =
         new AttachmentPruner(
             context,
@@ -71,7 +70,13 @@ public final class AttachmentService {
             saver.exchange.tombstoneChecks,
             this::listExpirableIds,
             this::deleteExpired);
-    context.setPruningListener(pruner::pruneAttachments);
+    AttachmentScrubber scrubber = new AttachmentScrubber(context, store, table, downloads);
+    context.setPruningListener(
+        run -> {
+          pruner.pruneAttachments(run);
+          downloads.repairs.startRepairs();
+          scrubber.startRun();
+        });
 
     FrameHandlers handlers = services.frameHandlers();
     handlers.register(
@@ -177,18 +182,7 @@ public final class AttachmentService {
 
   /** Passes the number of content bytes that this device has to {@code callback}, now or later. */
   public void countStoredBytes(AttachmentId id, LongConsumer callback) {
-    AttachmentDownload download = downloads.findDownload(id);
-    if (download != null && download.isScanned()) {
-      callback.accept(download.getStoredBytes());
-    } else if (table.findRole(id) == AttachmentRole.PARTIAL) {
-      store.scanBlocks(
-          id,
-          AttachmentStore.SpaceCheck.NONE,
-          chunks -> callback.accept(AttachmentDownload.countPlaintextBytes(id, chunks)),
-          failure -> callback.accept(0));
-    } else {
-      callback.accept(table.isComplete(id) ? id.size() : 0);
-    }
+    downloads.countStoredBytes(id, callback);
   }
 
   /** Returns whether this device holds {@code id} for others, or is about to. */
@@ -208,10 +202,12 @@ public final class AttachmentService {
         id, new StoreException("the local copy of the attachment has been deleted", false, null));
   }
 
-  /** Evicts cached attachments for {@code byteCount} bytes, and reports whether there were any. */
+  /**
+   * Evicts {@code byteCount} bytes of cached attachments, or nothing if there are fewer. Tells
+   * {@code callback}, now or later, whether any space has been freed.
+   */
   public void freeSpace(long byteCount, Consumer<Boolean> callback) {
-    boolean hasEvicted = downloads.freeSpace(byteCount);
-    store.awaitOperations(() -> callback.accept(hasEvicted));
+    downloads.evictor.freeSpace(byteCount, callback);
   }
 
   /** Returns the number of own attachments that this device stores and that are not saved. */

@@ -6,17 +6,17 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import java.util.function.LongConsumer;
 
 /**
  * The port to the stored blocks. The operations on one attachment run in the order of the calls,
  * and their callbacks run later, in that order, on the protocol thread.
  */
 public interface AttachmentStore {
-  /** The free space that a scan requires beyond that for the missing blocks. */
-  enum SpaceCheck {
-    /** The scan neither needs space nor creates the attachment. */
-    NONE,
-    /** Enough for the logs to continue, since an application waits. */
+  /** The free space that a reservation leaves. */
+  enum SpaceMargin {
+    /** Enough for the logs to continue, since an application or a durable copy needs the blocks. */
     READER,
     /** A larger margin, since another member can be the holder. */
     HOLDER
@@ -29,15 +29,33 @@ public interface AttachmentStore {
    */
   Map<AttachmentId, AttachmentRole> listAttachments();
 
-  /**
-   * Verifies the stored blocks, and returns the indexes of the intact ones. An absent attachment is
-   * created as {@link AttachmentRole#PARTIAL}. Fails if the disk has no space for the missing ones.
-   */
+  /** Verifies the blocks {@code chunks}, and returns those that are readable and intact. */
   void scanBlocks(
       AttachmentId id,
-      SpaceCheck spaceCheck,
+      BitSet chunks,
       Consumer<BitSet> onScanned,
       Consumer<StoreException> onFailure);
+
+  /** Returns the number of blocks that take space, without verifying them. */
+  void countWrittenBlocks(
+      AttachmentId id, IntConsumer onCounted, Consumer<StoreException> onFailure);
+
+  /**
+   * Replaces the reservation of {@code id} with one for {@code byteCount} bytes of blocks, and
+   * creates an absent attachment as {@link AttachmentRole#PARTIAL}. Each write uses a part of it.
+   *
+   * @param onResult takes 0, or the bytes that the disk lacks beside {@code margin} and the other
+   *     reservations. Nothing has changed in that case.
+   */
+  void reserveSpace(
+      AttachmentId id,
+      long byteCount,
+      SpaceMargin margin,
+      LongConsumer onResult,
+      Consumer<StoreException> onFailure);
+
+  /** Reduces the reservation of {@code id} to at most {@code byteCount} bytes. */
+  void reduceReservation(AttachmentId id, long byteCount);
 
   /** Verifies and writes consecutive blocks, and returns the number before the first forged one. */
   void writeBlocks(
@@ -55,14 +73,15 @@ public interface AttachmentStore {
   void raiseRole(
       AttachmentId id, AttachmentRole role, Runnable onRaised, Consumer<StoreException> onFailure);
 
-  /** Lowers the role from {@link AttachmentRole#OWN_PINNED} to {@link AttachmentRole#OWN}. */
-  void unpinOwnAttachment(AttachmentId id, Consumer<StoreException> onFailure);
+  /** Lowers the role to {@code newRole}, unless it differs from {@code expectedRole}. */
+  void lowerRole(
+      AttachmentId id,
+      AttachmentRole expectedRole,
+      AttachmentRole newRole,
+      Consumer<StoreException> onFailure);
 
   /** Records a use for the order of {@link #listAttachments}. */
   void recordUse(AttachmentId id);
-
-  /** Runs {@code task} after the operations so far, on all attachments. */
-  void awaitOperations(Runnable task);
 
   void deleteAttachment(AttachmentId id, Runnable onDeleted, Consumer<StoreException> onFailure);
 }

@@ -5,7 +5,6 @@ import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.port.Counter;
 import io.balticrelay.protocol.port.StoreException;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +39,9 @@ final class AttachmentTable {
   /** A deletion ends an entry, so that a late callback cannot change its successor. */
   private static final class Entry {
     AttachmentRole role = AttachmentRole.PARTIAL;
+
+    /** The blocks that take space while the role is {@link AttachmentRole#PARTIAL}. */
+    int writtenChunkCount;
   }
 
   /** Throws {@link StoreException} if the stored attachments cannot be listed. */
@@ -92,6 +94,50 @@ final class AttachmentTable {
     List<AttachmentId> ids = new ArrayList<>(durableEntries.keySet());
     ids.addAll(cachedEntries.keySet());
     return ids;
+  }
+
+  /** Returns a view of the attachments in the cache, the least recently used first. */
+  Set<AttachmentId> getCachedIds() {
+    return cachedEntries.keySet();
+  }
+
+  /** Returns the number of blocks that have been written, whether or not they are intact. */
+  int getWrittenChunkCount(AttachmentId id) {
+    Entry entry = findEntry(id);
+    return entry == null ? 0 : getWrittenChunkCount(id, entry);
+  }
+
+  private static int getWrittenChunkCount(AttachmentId id, Entry entry) {
+    return entry.role == AttachmentRole.PARTIAL ? entry.writtenChunkCount : id.getChunkCount();
+  }
+
+  void setWrittenChunkCount(AttachmentId id, int chunkCount) {
+    Entry entry = cachedEntries.get(id);
+    if (entry != null) {
+      countEntry(id, entry, -1);
+      entry.writtenChunkCount = chunkCount;
+      countEntry(id, entry, 1);
+    }
+  }
+
+  long getWrittenBytes(AttachmentId id) {
+    return countBlockBytes(id, getWrittenChunkCount(id));
+  }
+
+  /** Returns an upper bound on the size of {@code chunkCount} blocks of {@code id}. */
+  static long countBlockBytes(AttachmentId id, int chunkCount) {
+    return Math.min(id.getTotalBytes(), (long) chunkCount * id.getBlockBytes(0));
+  }
+
+  /** Returns the part of {@link #getCacheBytes} that {@code id} takes. */
+  long getChargedCacheBytes(AttachmentId id) {
+    return cachedEntries.containsKey(id)
+        ? getChargedBytes(getWrittenBytes(id), quota.cacheBytes())
+        : 0;
+  }
+
+  long getExcessCacheBytes() {
+    return cacheBytes - quota.cacheBytes();
   }
 
   long getPinnedBytes() {
@@ -148,10 +194,24 @@ final class AttachmentTable {
     if (isOwn(id)) {
       removeEntry(id, Objects.requireNonNull(findEntry(id)));
       addAttachment(id, AttachmentRole.OWN);
-      store.unpinOwnAttachment(id, failure -> context.incrementCounter(Counter.STORE_FAILURES));
+      store.lowerRole(id, AttachmentRole.OWN_PINNED, AttachmentRole.OWN, this::countFailure);
     } else {
       deleteAttachment(id);
     }
+  }
+
+  /** Makes a complete cached attachment partial, so that its next reader scans it. */
+  void markIncomplete(AttachmentId id) {
+    Entry entry = cachedEntries.get(id);
+    if (entry != null && entry.role == AttachmentRole.CACHED) {
+      entry.role = AttachmentRole.PARTIAL;
+      entry.writtenChunkCount = id.getChunkCount();
+      store.lowerRole(id, AttachmentRole.CACHED, AttachmentRole.PARTIAL, this::countFailure);
+    }
+  }
+
+  private void countFailure(StoreException unused) {
+    context.incrementCounter(Counter.STORE_FAILURES);
   }
 
   void deleteAttachment(AttachmentId id, Runnable onDeleted, Consumer<StoreException> onFailure) {
@@ -163,14 +223,14 @@ final class AttachmentTable {
   }
 
   void deleteAttachment(AttachmentId id) {
-    deleteAttachment(id, () -> {}, failure -> context.incrementCounter(Counter.STORE_FAILURES));
+    deleteAttachment(id, () -> {}, this::countFailure);
   }
 
   /** Returns whether the quota admits all of {@code ids}, beside those that are pinned. */
   boolean canPin(Set<AttachmentId> ids) {
     return ids.stream()
             .filter(id -> !isDurable(id))
-            .mapToLong(id -> getChargedBytes(id, quota.pinnedBytes()))
+            .mapToLong(id -> getChargedBytes(id.getTotalBytes(), quota.pinnedBytes()))
             .sum()
         <= Math.max(0, quota.pinnedBytes() - pinnedBytes);
   }
@@ -180,55 +240,29 @@ final class AttachmentTable {
     return byteCount <= quota.cacheBytes() / 2;
   }
 
-  /** Evicts the least recently used attachments outside {@code openIds}, down to the quota. */
-  void trimCache(Set<AttachmentId> openIds) {
-    evictAttachments(openIds, quota.cacheBytes());
-  }
-
-  /**
-   * Evicts about {@code byteCount} bytes. Returns false if nothing outside {@code openIds} is
-   * cached.
-   */
-  boolean freeSpace(Set<AttachmentId> openIds, long byteCount) {
-    return evictAttachments(openIds, cacheBytes - byteCount);
-  }
-
-  private boolean evictAttachments(Set<AttachmentId> openIds, long limitBytes) {
-    List<AttachmentId> evictedIds = new ArrayList<>();
-    long excessBytes = cacheBytes - limitBytes;
-    for (Iterator<AttachmentId> ids = cachedEntries.keySet().iterator();
-        excessBytes > 0 && ids.hasNext(); ) {
-      AttachmentId id = ids.next();
-      if (!openIds.contains(id)) {
-        evictedIds.add(id);
-        excessBytes -= getChargedBytes(id, quota.cacheBytes());
-      }
-    }
-    evictedIds.forEach(this::deleteAttachment);
-    return !evictedIds.isEmpty();
-  }
-
-  private static long getChargedBytes(AttachmentId id, long quotaBytes) {
-    return Math.max(
-        id.getTotalBytes(), Math.min(quotaBytes / MAX_ENTRY_COUNT, MAX_MINIMUM_CHARGE_BYTES));
+  private static long getChargedBytes(long byteCount, long quotaBytes) {
+    return Math.max(byteCount, Math.min(quotaBytes / MAX_ENTRY_COUNT, MAX_MINIMUM_CHARGE_BYTES));
   }
 
   private void insertEntry(AttachmentId id, Entry entry) {
     (entry.role.isDurable() ? durableEntries : cachedEntries).put(id, entry);
-    countEntry(id, entry.role, 1);
+    countEntry(id, entry, 1);
   }
 
   private void removeEntry(AttachmentId id, Entry entry) {
     (entry.role.isDurable() ? durableEntries : cachedEntries).remove(id);
-    countEntry(id, entry.role, -1);
+    countEntry(id, entry, -1);
   }
 
-  private void countEntry(AttachmentId id, AttachmentRole role, int change) {
-    if (!role.isDurable()) {
-      cacheBytes += change * getChargedBytes(id, quota.cacheBytes());
+  private void countEntry(AttachmentId id, Entry entry, int change) {
+    long byteCount = countBlockBytes(id, getWrittenChunkCount(id, entry));
+    if (!entry.role.isDurable()) {
+      cacheBytes += change * getChargedBytes(byteCount, quota.cacheBytes());
       return;
     }
-    pinnedBytes += role.isPinned() ? change * getChargedBytes(id, quota.pinnedBytes()) : 0;
+    if (entry.role.isPinned()) {
+      pinnedBytes += change * getChargedBytes(byteCount, quota.pinnedBytes());
+    }
     int scopeCount = countsByScope.size();
     countsByScope.merge(
         getHolderScope(id), change, (count, added) -> count + added == 0 ? null : count + added);

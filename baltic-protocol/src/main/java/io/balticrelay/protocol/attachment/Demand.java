@@ -10,6 +10,9 @@ abstract class Demand {
   final int firstIndex;
   final int endIndex;
 
+  /** Whether the {@link SpaceReservation} covers the missing chunks. Only then are they fetched. */
+  boolean hasSpace;
+
   /** Why the chunks are needed. */
   enum Purpose {
     /** This device's application waits for them. */
@@ -44,6 +47,6 @@ abstract class Demand {
   /** Runs when the set of stored chunks may have changed. */
   abstract void onProgress(AttachmentDownload download);
 
-  /** Reports that the download has ended, and has dropped this demand. */
+  /** Reports that the download has dropped this demand. */
   abstract void onFailure(StoreException failure);
 }

@@ -5,18 +5,27 @@ import io.balticrelay.protocol.context.Timer;
 import io.balticrelay.protocol.port.Counter;
 import io.balticrelay.protocol.port.StoreException;
 import io.balticrelay.protocol.transfer.TransferScheduler;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** A device's open attachments: one download for all demands of each, and the repair of damage. */
+/**
+ * A device's open attachments: one download for all demands of each. A failure of the disk ends
+ * only the demands that it affects, and deletes no block.
+ */
 final class Downloads implements AttachmentDownload.Listener {
   /** The interval at which a download looks for new links and sources. */
   private static final int POLL_MILLIS = 100;
 
   private static final int REPAIR_POLL_MILLIS = 1_000;
+
+  final CacheEvictor evictor;
+  final Repairs repairs;
 
   private final NodeContext context;
   private final TransferScheduler transfers;
@@ -25,7 +34,10 @@ final class Downloads implements AttachmentDownload.Listener {
   private final HolderRoutes routes;
   private final Consumer<AttachmentId> changeListener;
   private final Map<AttachmentId, AttachmentDownload> downloads = new LinkedHashMap<>();
+  private final Map<AttachmentId, DiskState> diskStates = new HashMap<>();
   private final Timer pollTimer;
+
+  private record DiskState(SpaceReservation reservation, BlockRescan rescan) {}
 
   /** Tells {@code changeListener} when a download has progressed or ended. */
   Downloads(
@@ -42,6 +54,8 @@ final class Downloads implements AttachmentDownload.Listener {
     this.routes = routes;
     this.changeListener = changeListener;
     pollTimer = context.createTimer(this::pollDownloads);
+    evictor = new CacheEvictor(context, store, table, downloads);
+    repairs = new Repairs(context, store, table, this);
   }
 
   @Nullable AttachmentDownload findDownload(AttachmentId id) {
@@ -52,32 +66,68 @@ final class Downloads implements AttachmentDownload.Listener {
   AttachmentDownload addDemand(AttachmentId id, Demand demand) {
     table.addAttachment(id, AttachmentRole.PARTIAL);
     table.recordUse(id);
-    AttachmentDownload download =
-        downloads.computeIfAbsent(
-            id,
-            unused ->
-                new AttachmentDownload(
-                    id, table.isComplete(id), context, transfers, store, routes, this));
+    AttachmentDownload download = downloads.computeIfAbsent(id, this::createDownload);
     download.demands.add(demand);
     // A reader verifies each block that it reads, but a receipt needs all of them.
-    if (!download.isScanned()
-        && !(demand.getPurpose() == Demand.Purpose.READ && table.isComplete(id))) {
+    if (download.isScanned()) {
+      getDiskState(id).rescan().rescanBlocks(() -> {});
+    } else if (demand.getPurpose() != Demand.Purpose.READ || !table.isComplete(id)) {
       download.scanBlocks();
     }
+    getDiskState(id).reservation().admitDemands();
     download.updateState();
     pollTimer.scheduleWithin(POLL_MILLIS);
     return download;
   }
 
-  void removeDemand(AttachmentId id, Demand demand) {
+  private AttachmentDownload createDownload(AttachmentId id) {
+    AttachmentDownload download =
+        new AttachmentDownload(id, table.isComplete(id), context, transfers, store, routes, this);
+    diskStates.put(
+        id,
+        new DiskState(
+            new SpaceReservation(download, store, table, this),
+            new BlockRescan(context, store, table, download)));
+    return download;
+  }
+
+  private DiskState getDiskState(AttachmentId id) {
+    return Objects.requireNonNull(diskStates.get(id));
+  }
+
+  /** Returns false if {@code demand} has already ended. */
+  boolean removeDemand(AttachmentId id, Demand demand) {
     AttachmentDownload download = downloads.get(id);
     if (download == null || !download.demands.remove(demand)) {
-      return;
+      return false;
     }
+    getDiskState(id).reservation().reduceReservation();
     if (download.demands.isEmpty()) {
-      closeDownload(download, download.isScanned() && download.getStoredChunkCount() == 0);
+      closeDownload(download);
     } else {
       download.updateState();
+    }
+    return true;
+  }
+
+  private void closeDownload(AttachmentDownload download) {
+    AttachmentId id = download.id;
+    getDiskState(id).rescan().close();
+    diskStates.remove(id);
+    downloads.remove(id);
+    download.close();
+    if (download.getStoredChunkCount() < id.getChunkCount()) {
+      table.markIncomplete(id);
+      evictor.measurePartialAttachment(id);
+    }
+    evictor.trimCache();
+    changeListener.accept(id);
+  }
+
+  /** Does nothing if {@code demand} has already ended. */
+  void failDemand(AttachmentId id, Demand demand, StoreException failure) {
+    if (removeDemand(id, demand)) {
+      demand.onFailure(failure);
     }
   }
 
@@ -85,19 +135,18 @@ final class Downloads implements AttachmentDownload.Listener {
   void failDemands(AttachmentId id, StoreException failure) {
     AttachmentDownload download = downloads.get(id);
     if (download != null) {
-      closeDownload(download, true);
-      List.copyOf(download.demands).forEach(demand -> demand.onFailure(failure));
+      List.copyOf(download.demands).forEach(demand -> failDemand(id, demand, failure));
     }
   }
 
-  private void closeDownload(AttachmentDownload download, boolean discardsBlocks) {
-    downloads.remove(download.id);
-    download.close();
-    if (discardsBlocks && !table.isDurable(download.id)) {
-      table.deleteAttachment(download.id);
+  /** Fails the {@code demand} that has requested a sync. The system may have dropped blocks. */
+  void onSyncFailure(AttachmentId id, Demand demand, StoreException failure) {
+    context.incrementCounter(Counter.STORE_FAILURES);
+    failDemand(id, demand, failure);
+    AttachmentDownload download = downloads.get(id);
+    if (download != null) {
+      download.scanBlocks();
     }
-    table.trimCache(downloads.keySet());
-    changeListener.accept(download.id);
   }
 
   /** Reports that the block {@code chunkIndex} could not be read. */
@@ -109,54 +158,69 @@ final class Downloads implements AttachmentDownload.Listener {
       return;
     }
     context.incrementCounter(Counter.ATTACHMENTS_DAMAGED);
-    if (table.isDurable(id)
-        && (download == null || !Demand.hasPurpose(download.demands, Demand.Purpose.REPAIR))) {
-      download = addDemand(id, new Repair(id));
-    }
     if (download == null) {
-      table.deleteAttachment(id);
+      table.markIncomplete(id);
     } else {
       download.scanBlocks();
     }
+    if (table.isDurable(id)) {
+      repairs.addRepair(id);
+    }
   }
 
-  /** Evicts cached attachments for {@code byteCount} bytes. Returns false if there are none. */
-  boolean freeSpace(long byteCount) {
-    return table.freeSpace(downloads.keySet(), byteCount);
+  /** Passes the number of content bytes that this device has to {@code callback}, now or later. */
+  void countStoredBytes(AttachmentId id, LongConsumer callback) {
+    AttachmentDownload download = downloads.get(id);
+    if (download != null && download.isScanned()) {
+      getDiskState(id).rescan().rescanBlocks(() -> callback.accept(download.getStoredBytes()));
+    } else if (table.findRole(id) == AttachmentRole.PARTIAL || repairs.isDamaged(id)) {
+      store.scanBlocks(
+          id,
+          id.getAllChunks(),
+          chunks -> callback.accept(AttachmentDownload.countPlaintextBytes(id, chunks)),
+          failure -> callback.accept(0));
+    } else {
+      callback.accept(table.isComplete(id) ? id.size() : 0);
+    }
   }
 
   @Override
   public void onProgress(AttachmentDownload download) {
-    if (download.getStoredChunkCount() > 0) {
-      table.trimCache(downloads.keySet());
+    AttachmentId id = download.id;
+    if (download.getStoredChunkCount() > table.getWrittenChunkCount(id)) {
+      table.setWrittenChunkCount(id, download.getStoredChunkCount());
+      evictor.trimCache();
     }
-    if (download.isVerified() && !table.isComplete(download.id)) {
+    getDiskState(id).rescan().scheduleRescan();
+    getDiskState(id).reservation().admitDemands();
+    if (download.isVerified() && !table.isComplete(id)) {
       // After a failure the attachment stays partial, and the next reader scans it.
-      table.raiseRole(
-          download.id,
-          AttachmentRole.CACHED,
-          () -> changeListener.accept(download.id),
-          failure -> {});
+      table.raiseRole(id, AttachmentRole.CACHED, () -> changeListener.accept(id), failure -> {});
+    } else if (download.isScanned()
+        && !download.isScanning()
+        && !download.isVerified()
+        && table.isDurable(id)
+        && !repairs.isDamaged(id)) {
+      repairs.addRepair(id);
     }
-    changeListener.accept(download.id);
+    changeListener.accept(id);
     List.copyOf(download.demands).forEach(demand -> demand.onProgress(download));
     pollTimer.scheduleWithin(POLL_MILLIS);
   }
 
+  /** A failed write affects only the demands that lack a chunk, and a failed scan all. */
   @Override
   public void onFailure(AttachmentDownload download, StoreException failure) {
-    if (failure.isDiskFull() && freeSpace(download.id.getTotalBytes())) {
-      // The deletions run beside this attachment's operations, so the retry waits for them.
-      store.awaitOperations(() -> retryDownload(download));
-    } else {
-      context.incrementCounter(Counter.STORE_FAILURES);
+    context.incrementCounter(Counter.STORE_FAILURES);
+    if (!download.isScanned()) {
       failDemands(download.id, failure);
-    }
-  }
-
-  private void retryDownload(AttachmentDownload download) {
-    if (download.equals(downloads.get(download.id))) {
-      download.scanBlocks();
+    } else if (!failure.isDiskFull()
+        || !getDiskState(download.id).reservation().renewReservation()) {
+      for (Demand demand : List.copyOf(download.demands)) {
+        if (!download.getMissingChunks(demand::equals).isEmpty()) {
+          failDemand(download.id, demand, failure);
+        }
+      }
     }
   }
 
@@ -164,37 +228,10 @@ final class Downloads implements AttachmentDownload.Listener {
     for (AttachmentDownload download : downloads.values()) {
       if (download.hasDueChunks()) {
         download.updateState();
-        boolean isRepair = download.demands.stream().allMatch(Repair.class::isInstance);
+        boolean isRepair =
+            download.demands.stream().allMatch(each -> each.getPurpose() == Demand.Purpose.REPAIR);
         pollTimer.scheduleWithin(isRepair ? REPAIR_POLL_MILLIS : POLL_MILLIS);
       }
     }
-  }
-
-  /** Fetches the damaged blocks of a durable attachment, for as long as that takes. */
-  private final class Repair extends Demand {
-    private final AttachmentId id;
-
-    Repair(AttachmentId id) {
-      super(0, id.getChunkCount());
-      this.id = id;
-    }
-
-    @Override
-    Purpose getPurpose() {
-      return Purpose.REPAIR;
-    }
-
-    @Override
-    void onProgress(AttachmentDownload download) {
-      if (download.isVerified()) {
-        // This syncs the blocks, and leaves any durable role as it is.
-        table.raiseRole(id, AttachmentRole.OWN, () -> {}, this::onFailure);
-        removeDemand(id, this);
-      }
-    }
-
-    /** The next read of a damaged block starts another repair. */
-    @Override
-    void onFailure(StoreException failure) {}
   }
 }

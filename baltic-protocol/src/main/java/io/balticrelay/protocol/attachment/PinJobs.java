@@ -152,13 +152,13 @@ final class PinJobs {
 
     @Override
     void onProgress(AttachmentDownload unused) {
-      if (!isSyncing && download.isVerified() && jobs.contains(this)) {
+      if (!isSyncing && hasSpace && download.isVerified() && jobs.contains(this)) {
         isSyncing = true;
         table.raiseRole(
             id,
             table.isOwn(id) ? AttachmentRole.OWN_PINNED : AttachmentRole.PINNED,
             this::onPinned,
-            failure -> downloads.failDemands(id, failure));
+            failure -> downloads.onSyncFailure(id, this, failure));
       }
       updateState();
     }
@@ -192,8 +192,8 @@ final class PinJobs {
         refuseJob();
         return;
       }
-      // Until the scan has found space on the disk, a delegate would only wait for this device.
-      if (download.isScanned()) {
+      // Without space on the disk, a delegate would only wait for this device.
+      if (hasSpace) {
         placement.updateDelegate();
       }
       boolean isIdle = receipt != null && !placement.hasDelegate();

@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 public final class NodeContext extends PortContext {
   private static final int SYNC_RETRY_MILLIS = 1_000;
 
+  /** Longer than the interval of the calls of {@link #postponeDailyPass}. */
+  private static final int PASS_POSTPONEMENT_MILLIS = 2_000;
+
   private final Overlay overlay;
   private final Map<Neighbor, Link> links = new LinkedHashMap<>();
 
@@ -33,6 +36,7 @@ public final class NodeContext extends PortContext {
   private Consumer<Link> linkListener = link -> {};
   private Predicate<ChannelId> readChannelTest = channel -> false;
   private long lastSyncMillis;
+  private long passPostponementEndMillis = Long.MIN_VALUE;
   private boolean isMetered;
   private boolean isRetiring;
   private boolean isSyncRunning;
@@ -73,6 +77,16 @@ public final class NodeContext extends PortContext {
 
   public void markRetiring() {
     isRetiring = true;
+  }
+
+  /** Delays the routine verification of logs and attachments. Called each second of a catch-up. */
+  public void postponeDailyPass() {
+    passPostponementEndMillis = getTimeMillis() + PASS_POSTPONEMENT_MILLIS;
+    getStore().postponeDailyPass();
+  }
+
+  public boolean isDailyPassPostponed() {
+    return getTimeMillis() < passPostponementEndMillis;
   }
 
   public SharedQuota getSharedQuota() {

@@ -7,11 +7,14 @@ import io.balticrelay.store.context.StoreContext;
 import io.balticrelay.store.file.Disk;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.security.MessageDigest;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -43,6 +46,12 @@ final class AttachmentDirectory {
   private final Supplier<MessageDigest> digestFactory;
   private final Map<AttachmentId, AttachmentRole> roles = new ConcurrentHashMap<>();
   private final AtomicLong temporaryFileCount = new AtomicLong();
+
+  /**
+   * The files that this process has written whole, without a failed sync. After such a failure, the
+   * system may keep the unwritten pages in its cache, and report success to each later sync.
+   */
+  private final Set<AttachmentId> trustedIds = ConcurrentHashMap.newKeySet();
 
   /** Each operation holds the read lock, so that {@link #close} can wait for it. */
   private final ReadWriteLock closeLock = new ReentrantReadWriteLock();
@@ -140,11 +149,11 @@ final class AttachmentDirectory {
     return new HashTree(digestFactory.get());
   }
 
-  BlockFile openFile(AttachmentId id, StandardOpenOption option) throws IOException {
-    if (option != StandardOpenOption.READ) {
+  BlockFile openFile(AttachmentId id, OpenOption... options) throws IOException {
+    if (Arrays.asList(options).contains(StandardOpenOption.WRITE)) {
       context.lock().requireIntactStore();
     }
-    return new BlockFile(id, context.disk().openFile(getFile(id), option), createTree());
+    return new BlockFile(id, context.disk().openFile(getFile(id), options), createTree());
   }
 
   /** Opens {@code file} for writing, and creates it and this directory if they are missing. */
@@ -154,6 +163,41 @@ final class AttachmentDirectory {
       Files.createDirectories(path);
     }
     return context.disk().openFile(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+  }
+
+  /** Creates the file of {@code id}, unless it exists. */
+  void createSparseFile(AttachmentId id) throws IOException {
+    context.lock().requireIntactStore();
+    if (!Files.isDirectory(path)) {
+      Files.createDirectories(path);
+    }
+    try {
+      // Windows allocates holes without SPARSE, which takes effect only with CREATE_NEW.
+      openFile(
+              id,
+              StandardOpenOption.CREATE_NEW,
+              StandardOpenOption.SPARSE,
+              StandardOpenOption.WRITE)
+          .close();
+      markTrusted(id);
+    } catch (FileAlreadyExistsException expected) {
+      // The download resumes.
+    }
+  }
+
+  void markTrusted(AttachmentId id) {
+    trustedIds.add(id);
+  }
+
+  /** Makes all blocks of {@code id} durable. */
+  void syncFile(AttachmentId id) throws IOException {
+    try (BlockFile file = openFile(id, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+      if (!trustedIds.remove(id)) {
+        file.rewriteBlocks();
+      }
+      file.syncBlocks();
+    }
+    markTrusted(id);
   }
 
   Path selectTemporaryFile() {
@@ -185,6 +229,7 @@ final class AttachmentDirectory {
       context.disk().syncDirectory(path);
     }
     roles.remove(id);
+    trustedIds.remove(id);
   }
 
   long getUsableBytes() {

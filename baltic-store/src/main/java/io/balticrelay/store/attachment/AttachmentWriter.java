@@ -45,6 +45,13 @@ public final class AttachmentWriter implements AutoCloseable {
     size += ciphertext.remaining() - AttachmentId.TAG_BYTES;
   }
 
+  /** Returns the free bytes that the disk lacks for {@code byteCount} more bytes of content. */
+  public long getDeficitBytes(long byteCount) {
+    long tagBytes = (byteCount / AttachmentId.CHUNK_BYTES + 1) * AttachmentId.TAG_BYTES;
+    return Math.max(
+        0, byteCount + tagBytes + AttachmentDirectory.MIN_FREE_BYTES - directory.getUsableBytes());
+  }
+
   /** Writes the paths, and syncs the temporary file. */
   public AttachmentId finishAttachment(ChannelId channel) {
     AttachmentId id = tree.finishTree(channel, size);
@@ -74,6 +81,7 @@ public final class AttachmentWriter implements AutoCloseable {
         () -> {
           try {
             directory.installFile(path, id, AttachmentRole.OWN);
+            directory.markTrusted(id);
           } catch (IOException e) {
             directory.deleteFile(id);
             throw e;

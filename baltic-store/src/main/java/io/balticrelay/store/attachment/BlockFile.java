@@ -15,6 +15,8 @@ import java.util.BitSet;
  * since its name is the id, and so damage affects only the blocks that it touches. Not thread-safe.
  */
 final class BlockFile implements Closeable {
+  private static final int PATHS_PER_READ = 128;
+
   private final AttachmentId id;
   private final FileChannel channel;
   private final HashTree tree;
@@ -33,30 +35,62 @@ final class BlockFile implements Closeable {
     return id.getTotalBytes() - (long) (id.getChunkCount() - chunkIndex) * id.getPathBytes();
   }
 
-  /** Returns the indexes of the intact blocks. */
-  BitSet scanBlocks() throws IOException {
+  /** Returns those of {@code chunks} whose blocks are intact. */
+  BitSet scanBlocks(BitSet chunks) {
     BitSet intactChunks = new BitSet();
     ByteBuffer block = ByteBuffer.allocate(id.getBlockBytes(0));
-    long fileBytes = channel.size();
-    for (int index = 0;
-        index < id.getChunkCount() && getCiphertextPosition(index) < fileBytes;
-        index++) {
-      intactChunks.set(index, readBlock(index, block));
-    }
+    chunks.stream().filter(index -> readBlock(index, block)).forEach(intactChunks::set);
     return intactChunks;
   }
 
-  /** Fills {@code block}, and returns whether it is intact. A read error counts as damage. */
+  /** Counts the blocks whose paths are written. The others are holes. */
+  int countWrittenBlocks() throws IOException {
+    int pathBytes = id.getPathBytes();
+    if (pathBytes == 0) {
+      return channel.size() == 0 ? 0 : 1;
+    }
+    int blockCount = 0;
+    ByteBuffer paths = ByteBuffer.allocate(PATHS_PER_READ * pathBytes);
+    for (int firstIndex = 0; firstIndex < id.getChunkCount(); firstIndex += PATHS_PER_READ) {
+      int pathCount = Math.min(PATHS_PER_READ, id.getChunkCount() - firstIndex);
+      ((Buffer) paths).clear().limit(pathCount * pathBytes);
+      try {
+        readRemaining(paths, getPathPosition(id, firstIndex));
+      } catch (EOFException expected) {
+        // The file ends with the last written path.
+      }
+      for (int offset = 0; offset + pathBytes <= paths.position(); offset += pathBytes) {
+        blockCount += isHole(paths, offset) ? 0 : 1;
+      }
+    }
+    return blockCount;
+  }
+
+  /** Returns whether the path at {@code offset} is all zero. Its last hash is never padding. */
+  private boolean isHole(ByteBuffer bytes, int offset) {
+    for (int index = 0; index < id.getPathBytes(); index += Long.BYTES) {
+      if (bytes.getLong(offset + index) != 0) {
+        return false;
+      }
+    }
+    return id.getPathBytes() > 0;
+  }
+
+  /** Fills {@code block}, and returns whether it is readable and intact. */
   boolean readBlock(int chunkIndex, ByteBuffer block) {
+    int ciphertextBytes = id.getCiphertextBytes(chunkIndex);
     try {
-      ((Buffer) block).clear().limit(id.getCiphertextBytes(chunkIndex));
-      readRemaining(block, getCiphertextPosition(chunkIndex));
-      ((Buffer) block).limit(id.getBlockBytes(chunkIndex));
+      ((Buffer) block).clear().limit(id.getBlockBytes(chunkIndex)).position(ciphertextBytes);
       readRemaining(block, getPathPosition(id, chunkIndex));
+      if (isHole(block, ciphertextBytes)) {
+        return false;
+      }
+      ((Buffer) block).position(0).limit(ciphertextBytes);
+      readRemaining(block, getCiphertextPosition(chunkIndex));
     } catch (IOException e) {
       return false;
     }
-    ((Buffer) block).flip();
+    ((Buffer) block).position(0).limit(id.getBlockBytes(chunkIndex));
     return tree.verifyBlock(id, chunkIndex, block);
   }
 
@@ -74,12 +108,27 @@ final class BlockFile implements Closeable {
     if (!tree.verifyBlock(id, chunkIndex, block)) {
       return false;
     }
+    writeVerifiedBlock(chunkIndex, block);
+    return true;
+  }
+
+  private void writeVerifiedBlock(int chunkIndex, ByteBuffer block) throws IOException {
     ByteBuffer rest = block.duplicate();
     ((Buffer) rest).limit(block.limit() - id.getPathBytes());
     Disk.writeFully(channel, rest, getCiphertextPosition(chunkIndex));
     ((Buffer) rest).limit(block.limit());
     Disk.writeFully(channel, rest, getPathPosition(id, chunkIndex));
-    return true;
+  }
+
+  /** Writes each block again, so that the next sync covers it. Throws unless all are intact. */
+  void rewriteBlocks() throws IOException {
+    ByteBuffer block = ByteBuffer.allocate(id.getBlockBytes(0));
+    for (int index = 0; index < id.getChunkCount(); index++) {
+      if (!readBlock(index, block)) {
+        throw new IOException("block " + index + " of " + id + " is damaged or unreadable");
+      }
+      writeVerifiedBlock(index, block);
+    }
   }
 
   void syncBlocks() throws IOException {

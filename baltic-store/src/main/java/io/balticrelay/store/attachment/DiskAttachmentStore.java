@@ -7,6 +7,7 @@ import io.balticrelay.protocol.port.StoreException;
 import io.balticrelay.store.context.StoreContext;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.StandardOpenOption;
 import java.security.MessageDigest;
@@ -15,37 +16,36 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /** The attachments of a store. Hashing and file operations run outside the protocol thread. */
 public final class DiskAttachmentStore implements AttachmentStore {
   private final AttachmentDirectory directory;
-  private final List<Executor> serialExecutors;
+  private final SpaceLedger ledger = new SpaceLedger();
+  private final OperationQueues queues;
   private final Executor protocolExecutor;
   private final LongSupplier wallClock;
-
-  /** After a failed sync, the system may drop the unwritten pages and report success next time. */
-  private final Set<AttachmentId> unsyncableIds = ConcurrentHashMap.newKeySet();
 
   /**
    * Creates no file.
    *
-   * @param serialExecutors each runs one task at a time, in order
+   * @param delayedExecutor runs a task on the protocol thread, after the time that makes an
+   *     operation slow
    * @param digestFactory creates SHA-256 digests
    */
   public DiskAttachmentStore(
       StoreContext context,
-      List<Executor> serialExecutors,
+      Executor diskExecutor,
       Executor protocolExecutor,
+      Executor delayedExecutor,
       Supplier<MessageDigest> digestFactory,
       LongSupplier wallClock) {
-    this.serialExecutors = serialExecutors;
+    queues = new OperationQueues(diskExecutor, protocolExecutor, delayedExecutor);
     this.protocolExecutor = protocolExecutor;
     this.wallClock = wallClock;
     directory = new AttachmentDirectory(context, digestFactory);
@@ -69,30 +69,77 @@ public final class DiskAttachmentStore implements AttachmentStore {
   @Override
   public void scanBlocks(
       AttachmentId id,
-      SpaceCheck spaceCheck,
+      BitSet chunks,
       Consumer<BitSet> onScanned,
       Consumer<StoreException> onFailure) {
-    submitOperation(id, "open an attachment", () -> scanFile(id, spaceCheck), onScanned, onFailure);
+    submitOperation(id, "open an attachment", () -> scanFile(id, chunks), onScanned, onFailure);
   }
 
-  private BitSet scanFile(AttachmentId id, SpaceCheck spaceCheck) throws IOException {
-    BitSet intactChunks;
+  private BitSet scanFile(AttachmentId id, BitSet chunks) throws IOException {
     try (BlockFile file = directory.openFile(id, StandardOpenOption.READ)) {
-      intactChunks = file.scanBlocks();
+      return file.scanBlocks(chunks);
     } catch (NoSuchFileException e) {
-      intactChunks = new BitSet();
+      return new BitSet();
     }
-    long missingBytes =
-        id.getTotalBytes() - intactChunks.stream().mapToLong(id::getBlockBytes).sum();
-    if (missingBytes > 0 && spaceCheck != SpaceCheck.NONE) {
-      directory.requireSpace(
-          missingBytes,
-          spaceCheck == SpaceCheck.HOLDER
-              ? directory.getHolderMarginBytes()
-              : AttachmentDirectory.MIN_FREE_BYTES);
-      directory.createFile(directory.getFile(id)).close();
+  }
+
+  @Override
+  public void countWrittenBlocks(
+      AttachmentId id, IntConsumer onCounted, Consumer<StoreException> onFailure) {
+    submitOperation(
+        id, "open an attachment", () -> countBlocksInFile(id), onCounted::accept, onFailure);
+  }
+
+  private int countBlocksInFile(AttachmentId id) throws IOException {
+    try (BlockFile file = directory.openFile(id, StandardOpenOption.READ)) {
+      return file.countWrittenBlocks();
+    } catch (NoSuchFileException e) {
+      return 0;
     }
-    return intactChunks;
+  }
+
+  @Override
+  public void reserveSpace(
+      AttachmentId id,
+      long byteCount,
+      SpaceMargin margin,
+      LongConsumer onResult,
+      Consumer<StoreException> onFailure) {
+    submitOperation(
+        id,
+        "create an attachment",
+        () -> reserveFile(id, byteCount, margin),
+        onResult::accept,
+        onFailure);
+  }
+
+  private long reserveFile(AttachmentId id, long byteCount, SpaceMargin margin) throws IOException {
+    long requiredBytes = Math.min(byteCount, (long) countHoles(id) * id.getBlockBytes(0));
+    long readerMarginBytes = requiredBytes == 0 ? 0 : AttachmentDirectory.MIN_FREE_BYTES;
+    long deficitBytes =
+        ledger.reserveSpace(
+            id,
+            requiredBytes,
+            margin == SpaceMargin.HOLDER ? directory.getHolderMarginBytes() : readerMarginBytes,
+            directory);
+    if (deficitBytes == 0 && requiredBytes > 0) {
+      directory.createSparseFile(id);
+    }
+    return deficitBytes;
+  }
+
+  /** Only a hole needs space, since a damaged or unreadable block is overwritten in place. */
+  private int countHoles(AttachmentId id) {
+    try {
+      return id.getChunkCount() - countBlocksInFile(id);
+    } catch (IOException e) {
+      return directory.getRole(id) == AttachmentRole.PARTIAL ? id.getChunkCount() : 0;
+    }
+  }
+
+  @Override
+  public void reduceReservation(AttachmentId id, long byteCount) {
+    queues.addOperation(id, () -> ledger.reduceReservation(id, byteCount));
   }
 
   @Override
@@ -106,12 +153,13 @@ public final class DiskAttachmentStore implements AttachmentStore {
         id,
         "write an attachment",
         () -> {
-          // Other downloads and the logs may have taken the space since the scan.
-          directory.requireSpace(0, AttachmentDirectory.MIN_FREE_BYTES);
+          // Puts and logs may have taken the reserved space.
+          directory.requireSpace(0, ledger.getMarginBytes(id));
           int writtenCount = 0;
           try (BlockFile file = directory.openFile(id, StandardOpenOption.WRITE)) {
             while (writtenCount < blocks.size()
                 && file.writeBlock(firstIndex + writtenCount, blocks.get(writtenCount))) {
+              ledger.recordWrite(id, id.getBlockBytes(firstIndex + writtenCount));
               writtenCount++;
             }
           }
@@ -157,7 +205,7 @@ public final class DiskAttachmentStore implements AttachmentStore {
         "sync an attachment",
         () -> {
           if (role.isDurable()) {
-            syncFile(id);
+            directory.syncFile(id);
           }
           directory.installFile(
               directory.getFile(id), id, Collections.max(List.of(role, directory.getRole(id))));
@@ -167,26 +215,22 @@ public final class DiskAttachmentStore implements AttachmentStore {
         onFailure);
   }
 
-  private void syncFile(AttachmentId id) throws IOException {
-    try (BlockFile file = directory.openFile(id, StandardOpenOption.WRITE)) {
-      if (!unsyncableIds.add(id)) {
-        throw new IOException("an earlier sync of " + id + " has failed");
-      }
-      file.syncBlocks();
-      unsyncableIds.remove(id);
-    }
-  }
-
   @Override
-  public void unpinOwnAttachment(AttachmentId id, Consumer<StoreException> onFailure) {
+  public void lowerRole(
+      AttachmentId id,
+      AttachmentRole expectedRole,
+      AttachmentRole newRole,
+      Consumer<StoreException> onFailure) {
     submitOperation(
         id,
-        "unpin an attachment",
+        "rename an attachment",
         () -> {
-          directory.installFile(directory.getFile(id), id, AttachmentRole.OWN);
+          if (directory.getRole(id) == expectedRole && Files.exists(directory.getFile(id))) {
+            directory.installFile(directory.getFile(id), id, newRole);
+          }
           return true;
         },
-        isUnpinned -> {},
+        unused -> {},
         onFailure);
   }
 
@@ -204,19 +248,6 @@ public final class DiskAttachmentStore implements AttachmentStore {
   }
 
   @Override
-  public void awaitOperations(Runnable task) {
-    AtomicInteger remainingCount = new AtomicInteger(serialExecutors.size());
-    for (Executor executor : serialExecutors) {
-      executor.execute(
-          () -> {
-            if (remainingCount.decrementAndGet() == 0) {
-              protocolExecutor.execute(task);
-            }
-          });
-    }
-  }
-
-  @Override
   public void deleteAttachment(
       AttachmentId id, Runnable onDeleted, Consumer<StoreException> onFailure) {
     submitOperation(
@@ -224,9 +255,9 @@ public final class DiskAttachmentStore implements AttachmentStore {
         "delete an attachment",
         () -> {
           directory.deleteFile(id);
-          return unsyncableIds.remove(id);
+          return true;
         },
-        wasUnsyncable -> onDeleted.run(),
+        unused -> onDeleted.run(),
         onFailure);
   }
 
@@ -236,16 +267,15 @@ public final class DiskAttachmentStore implements AttachmentStore {
       AttachmentDirectory.Operation<T> operation,
       Consumer<T> onResult,
       Consumer<StoreException> onFailure) {
-    serialExecutors
-        .get(Math.floorMod(id.hash().getShortHash(), serialExecutors.size()))
-        .execute(
-            () -> {
-              try {
-                T result = directory.runOperation(description, operation);
-                protocolExecutor.execute(() -> onResult.accept(result));
-              } catch (StoreException e) {
-                protocolExecutor.execute(() -> onFailure.accept(e));
-              }
-            });
+    queues.addOperation(
+        id,
+        () -> {
+          try {
+            T result = directory.runOperation(description, operation);
+            protocolExecutor.execute(() -> onResult.accept(result));
+          } catch (StoreException e) {
+            protocolExecutor.execute(() -> onFailure.accept(e));
+          }
+        });
   }
 }

@@ -20,7 +20,6 @@ import io.balticrelay.protocol.membership.Search;
 import io.balticrelay.protocol.replication.RecruitFrame;
 import io.balticrelay.protocol.wire.Frame;
 import io.balticrelay.testbed.workload.AccessLink;
-import io.balticrelay.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -34,9 +33,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** How attachments get their holders, and keep them. */
 class AttachmentSavingTest extends AttachmentFixture {
   @Test
-  @ExpectedFailure(
-      bug = "a read error counts as damage until the next scan",
-      failurePattern = "expected: 300000L but was: 0L")
   void authorCountsItsCopyOnceAReadErrorHasEnded() throws IOException {
     startDevices(5);
     author.hasDiskFault = true;

@@ -244,6 +244,11 @@ final class Device {
     unsyncedWrites.setWriteFault(fault);
   }
 
+  /** Makes the free space {@code byteCount}, less what the attachments take. */
+  void setAttachmentCapacity(long byteCount) {
+    unsyncedWrites.setAttachmentCapacity(byteCount);
+  }
+
   /** Must follow a change of the stopped store's files, which a power loss would otherwise undo. */
   void syncStoreFiles() throws IOException {
     unsyncedWrites.syncAllFiles();

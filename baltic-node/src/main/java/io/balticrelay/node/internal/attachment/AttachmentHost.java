@@ -2,7 +2,6 @@ package io.balticrelay.node.internal.attachment;
 
 import io.balticrelay.node.BalticException;
 import io.balticrelay.node.identity.Crypto;
-import io.balticrelay.node.internal.execution.LimitedExecutor;
 import io.balticrelay.node.internal.execution.ProtocolCalls;
 import io.balticrelay.node.internal.state.NodeServices;
 import io.balticrelay.protocol.attachment.AttachmentId;
@@ -12,7 +11,6 @@ import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.port.StoreException;
 import io.balticrelay.store.attachment.DiskAttachmentStore;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -26,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Starts a node's attachment store and service, and passes calls to them. */
 public final class AttachmentHost {
-  private static final int DISK_THREAD_COUNT = 4;
+  private static final int SLOW_OPERATION_MILLIS = 1_000;
   private static final int START_RETRY_MILLIS = 10_000;
 
   final NodeServices services;
@@ -48,15 +46,12 @@ public final class AttachmentHost {
     this.services = services;
     this.applicationExecutor = applicationExecutor;
     this.quota = quota;
-    List<Executor> serialExecutors = new ArrayList<>();
-    while (serialExecutors.size() < DISK_THREAD_COUNT) {
-      serialExecutors.add(new LimitedExecutor(services.diskExecutor(), 1));
-    }
     store =
         new DiskAttachmentStore(
             services.store().getContext(),
-            serialExecutors,
+            services.diskExecutor(),
             services.scheduler(),
+            task -> services.scheduler().schedule(SLOW_OPERATION_MILLIS, task),
             Crypto::createSha256,
             services.scheduler()::getWallTimeMillis);
   }

@@ -17,9 +17,6 @@ import org.jspecify.annotations.Nullable;
 /** Encrypts one content into the store, a chunk at a time. Its steps run one after another. */
 @SuppressWarnings("FutureReturnValueIgnored") // The callbacks handle both outcomes.
 final class AttachmentPut {
-  /** How much of the cache is evicted at a time if the disk is full. */
-  private static final long EVICTION_BYTES = 16 << 20;
-
   private final AttachmentHost host;
   private final ChannelId channel;
   private final InputStream content;
@@ -84,16 +81,31 @@ final class AttachmentPut {
       registerAttachment(id);
     } catch (StoreException e) {
       if (e.isDiskFull() && pendingChunk != null) {
-        host.<Boolean>submitCall(
-                (service, promise) -> service.freeSpace(EVICTION_BYTES, promise::setResult))
-            .whenComplete(
-                (hasEvicted, failure) ->
-                    continueUnlessFailed(failure == null && !hasEvicted ? e : failure));
+        freeSpace(e, pendingChunk.remaining());
       } else {
         failPut(e);
       }
     } catch (IOException | RuntimeException | Error e) {
       failPut(e);
+    }
+  }
+
+  /** Evicts from the cache and continues, unless the known rest of the content would not fit. */
+  private void freeSpace(StoreException diskFullFailure, int pendingBytes) {
+    long deficitBytes =
+        Objects.requireNonNull(writer).getDeficitBytes(pendingBytes + estimateUnreadBytes());
+    host.<Boolean>submitCall(
+            (service, promise) -> service.freeSpace(Math.max(1, deficitBytes), promise::setResult))
+        .whenComplete(
+            (hasEvicted, failure) ->
+                continueUnlessFailed(failure == null && !hasEvicted ? diskFullFailure : failure));
+  }
+
+  private long estimateUnreadBytes() {
+    try {
+      return Math.max(0, totalBytes < 0 ? content.available() : totalBytes - readBytes);
+    } catch (IOException | RuntimeException e) {
+      return 0;
     }
   }
 

@@ -12,6 +12,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 
 /** One process's view of a device's attachments. Blocks have their real sizes, and no content. */
@@ -65,12 +67,40 @@ public final class SimulatedAttachmentStore implements AttachmentStore {
   @Override
   public void scanBlocks(
       AttachmentId id,
-      SpaceCheck spaceCheck,
+      BitSet chunks,
       Consumer<BitSet> onScanned,
       Consumer<StoreException> onFailure) {
     scheduleOperation(
-        OPERATION_MICROS, () -> onScanned.accept((BitSet) openAttachment(id).chunks.clone()));
+        OPERATION_MICROS,
+        () -> {
+          BitSet intactChunks = (BitSet) getStoredChunks(id).clone();
+          intactChunks.and(chunks);
+          onScanned.accept(intactChunks);
+        });
   }
+
+  private BitSet getStoredChunks(AttachmentId id) {
+    return attachments.getOrDefault(id, new StoredAttachment()).chunks;
+  }
+
+  @Override
+  public void countWrittenBlocks(
+      AttachmentId id, IntConsumer onCounted, Consumer<StoreException> onFailure) {
+    scheduleOperation(0, () -> onCounted.accept(getStoredChunks(id).cardinality()));
+  }
+
+  @Override
+  public void reserveSpace(
+      AttachmentId id,
+      long byteCount,
+      SpaceMargin margin,
+      LongConsumer onResult,
+      Consumer<StoreException> onFailure) {
+    scheduleOperation(0, () -> onResult.accept(0));
+  }
+
+  @Override
+  public void reduceReservation(AttachmentId id, long byteCount) {}
 
   @Override
   public void writeBlocks(
@@ -93,7 +123,7 @@ public final class SimulatedAttachmentStore implements AttachmentStore {
     scheduleOperation(
         OPERATION_MICROS,
         () -> {
-          BitSet chunks = attachments.getOrDefault(id, new StoredAttachment()).chunks;
+          BitSet chunks = getStoredChunks(id);
           onRead.accept(
               IntStream.range(
                       firstIndex,
@@ -116,17 +146,21 @@ public final class SimulatedAttachmentStore implements AttachmentStore {
   }
 
   @Override
-  public void unpinOwnAttachment(AttachmentId id, Consumer<StoreException> onFailure) {
-    scheduleOperation(syncMicros, () -> openAttachment(id).role = AttachmentRole.OWN);
+  public void lowerRole(
+      AttachmentId id,
+      AttachmentRole expectedRole,
+      AttachmentRole newRole,
+      Consumer<StoreException> onFailure) {
+    scheduleOperation(
+        syncMicros,
+        () -> {
+          StoredAttachment attachment = openAttachment(id);
+          attachment.role = attachment.role == expectedRole ? newRole : attachment.role;
+        });
   }
 
   @Override
   public void recordUse(AttachmentId id) {}
-
-  @Override
-  public void awaitOperations(Runnable task) {
-    scheduleOperation(0, task);
-  }
 
   @Override
   public void deleteAttachment(
