@@ -46,5 +46,6 @@ The start of a holder with very many pins reads one record for each, which is no
 
 ## Limits
 
+A pin from release 0.2.0 has no list until its author links to it or a member is revoked, so an erased holder of it is not noticed before.
 A loss is noticed only over a link to a member of the list. Members that replace one holder without meeting each add a copy, and nothing deletes a surplus.
 A holder that keeps its copy for over three periods, for lack of the policy, takes the others' expiry for a loss.

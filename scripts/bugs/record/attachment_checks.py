@@ -26,8 +26,6 @@ class Attachment:
     put: Event
     saved_time: float = math.inf
     last_saved_time: float = 0
-    last_stored_time: float = 0  # The start of the last `stored` reply.
-    save_interval: tuple[float, float] = (0, 0)  # The last save lies within it.
     holders: list[str] = field(default_factory=list)  # Those of the last `saved` reply.
     holder_disks: dict[str, float] = field(default_factory=dict)  # disk -> the time of the first reply that names it
     deletion_time: float = math.inf  # The start of the author's first request that may have deleted it.
@@ -72,7 +70,6 @@ class AttachmentChecks:
 
     def _check_states(self) -> None:
         """Checks the author's replies, and collects the holders."""
-        checker = self._checker
         for event in sorted(self._events["attachment_put"] + self._events["attachment_status"], key=itemgetter("time")):
             if event["status"] not in (200, 202):
                 continue
@@ -82,8 +79,6 @@ class AttachmentChecks:
                 self._report("attachment_reply", event, f"has the reply {event['status']} {reply}")
             if event["disk"] != put["disk"] or event["time"] > attachment.deletion_time and state != "saved":
                 continue
-            if state == "stored":
-                attachment.last_stored_time = event["start"]
             if state == "saved":
                 self._add_holders(attachment, event)
             elif self._is_expired(attachment, event["time"]) and attachment.saved_time < event["time"]:
@@ -92,12 +87,7 @@ class AttachmentChecks:
                 if not self._is_expired(attachment, event["time"]):
                     self._report("attachment_forgotten", event, "has no state")
             elif attachment.saved_time < event["start"] and not self._may_be_saved_again(attachment, event):
-                if checker.has_condition(event["node"], "disk_error", event["start"], event["time"]):
-                    checker.excuses["attachment_stored_during_disk_error"] += 1
-                elif not event.get("is_final") and self._is_save_unrecorded(attachment, event):
-                    self._report("saved_understated", event, "is `stored` again, because its author could not record the save")
-                elif not checker.precedes_power_loss(event["disk"], attachment.save_interval[1], event["time"]):
-                    self._report("attachment_reply", event, f"is stored; it was saved at {attachment.saved_time}")
+                self._report("attachment_reply", event, f"is stored; it was saved at {attachment.saved_time}")
             elif event.get("is_final") and self._is_intact(attachment, put["disk"], event["time"]):
                 self._report("attachment_never_saved", event, "is stored")
 
@@ -109,20 +99,12 @@ class AttachmentChecks:
         )
         return is_state_lost or any(self._checker.revocation_times.get(holder, math.inf) < event["time"] for holder in attachment.holders)
 
-    def _is_save_unrecorded(self, attachment: Attachment, event: Event) -> bool:
-        """Returns whether the author has restarted since a save whose record it could not write."""
-        checker, node, (start, end) = self._checker, event["node"], attachment.save_interval
-        is_unwritable = any(checker.has_condition(node, condition, start, end) for condition in ("disk_error", "full_disk"))
-        return bool(is_unwritable and not checker.is_running(node, end, event["time"]))
-
     def _add_holders(self, attachment: Attachment, event: Event) -> None:
         checker, put = self._checker, attachment.put
         holders = [checker.names.get(holder) for holder in event["reply"]["holders"]]
         if len(set(holders)) != len(holders) or len(holders) < 3 or None in holders or put["node"] in holders:
             self._report("attachment_reply", event, f"has the holders {holders}")
             return
-        if attachment.last_stored_time >= attachment.last_saved_time:
-            attachment.save_interval = (max(attachment.last_stored_time, put["start"]), event["time"])
         attachment.saved_time, attachment.last_saved_time = min(attachment.saved_time, event["time"]), event["time"]
         attachment.holders = holders
         for holder in holders:
@@ -157,7 +139,7 @@ class AttachmentChecks:
                 is_missing = event["purpose"] == "offline" and event["received_count"] < event["size"]
             else:
                 is_missing = event["status"] == 200 and (event["type"] == "attachment_delete" or event["reply"]["storedBytes"] < event["size"])
-            if is_missing and self._checker.has_condition(event["node"], "disk_error", event["start"] - 5, event["time"]):
+            if is_missing and self._checker.has_condition(event["node"], "disk_error", event["start"], event["time"]):
                 self._checker.excuses["error_during_disk_error"] += 1
             elif is_missing:
                 self._report("attachment_forgotten" if is_own else "attachment_holder_lacks", event, f"gets {event['status']} {event['reply']} from {event['type']}")

@@ -51,6 +51,7 @@ final class AttachmentPruner {
                 if (periodMillis > 0 && runNumber == runCount) {
                   periods.expireAttachments(run, channel, periodMillis, ids, deleter);
                 }
+                periods.recordCheck(channel);
                 tombstoneChecks.applyPeriod(channel, periodMillis);
               };
           ChannelId holderScope = AttachmentTable.getHolderScope(ids.get(0));

@@ -4,6 +4,7 @@ import io.balticrelay.protocol.channel.Link;
 import io.balticrelay.protocol.channel.NodeContext;
 import io.balticrelay.protocol.context.Timer;
 import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.identity.Identifiers;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.link.Backoff;
 import io.balticrelay.protocol.message.SetSummary;
@@ -149,6 +150,9 @@ final class AttachmentSaver implements HolderExchange.Host {
         holders.listSharedIds(member).forEach(id -> holders.removeMember(id, member));
       }
     }
+    List<AttachmentId> pinnedIds = new ArrayList<>(table.getDurableIds());
+    pinnedIds.removeIf(table::isOwn);
+    context.tryStoreOperation(() -> holders.addPlaceholders(pinnedIds, revocations.count()));
     Set<AttachmentId> ids = new LinkedHashSet<>(table.getDurableIds());
     ids.addAll(holders.getIds());
     ids.forEach(this::checkAttachment);
@@ -167,12 +171,17 @@ final class AttachmentSaver implements HolderExchange.Host {
       delays.cancelDelay(id);
       addPlacement(id);
     } else {
-      long rank =
-          getList(id).holders().stream()
-              .filter(holder -> holder.compareTo(context.getSelf()) < 0)
-              .count();
-      delays.setDelay(id, (int) rank, periods.hasStarted(id));
+      delays.setDelay(id, getRank(id), periods.hasStarted(id));
     }
+  }
+
+  /** Holders that do not know one another draw their ranks from a hash. */
+  private int getRank(AttachmentId id) {
+    MemberId self = context.getSelf();
+    if (getList(id).equals(HolderList.createPlaceholder(self))) {
+      return Math.floorMod((int) Identifiers.mixBits(self.value()), Placement.HOLDER_COUNT);
+    }
+    return (int) getList(id).holders().stream().filter(each -> each.compareTo(self) < 0).count();
   }
 
   private boolean mustHandOver(AttachmentId id) {
@@ -273,7 +282,7 @@ final class AttachmentSaver implements HolderExchange.Host {
   }
 
   private void startPlacements(PlacementQueue queue, int slotCount) {
-    AttachmentId stalledId = queue.startPlacements(slotCount);
+    AttachmentId stalledId = queue.startPlacements(slotCount, this::awaitsPruning);
     if (stalledId != null && context.getTimeMillis() >= nextLinkRequestMillis) {
       nextLinkRequestMillis =
           context.getTimeMillis()
@@ -281,6 +290,15 @@ final class AttachmentSaver implements HolderExchange.Host {
       context.getOverlay().requestLink(stalledId.channel());
       context.getOverlay().requestNonCarrier(stalledId.channel());
     }
+  }
+
+  /** A returning device prunes before it replaces a holder, since a new holder has a new period. */
+  private boolean awaitsPruning(AttachmentId id) {
+    if (awaitsFirstSave(id) || mustHandOver(id) || !periods.awaitsCheck(id)) {
+      return false;
+    }
+    context.getOnlinePeriod().updateState();
+    return context.getOnlinePeriod().getDurationMillis() < ReplacementDelays.PRUNING_DELAY_MILLIS;
   }
 
   /** Returns false if the result must wait. */

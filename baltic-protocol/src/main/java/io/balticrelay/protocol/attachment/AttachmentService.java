@@ -53,7 +53,7 @@ public final class AttachmentService {
     server = new BlockServer(context, services.servingQueues(), store, table, downloads);
     proxies = new ProxyFetches(context, table, routes, downloads, server);
     holders = new HolderTable(context, savedListener);
-    HoldingPeriods periods = new HoldingPeriods(context);
+    HoldingPeriods periods = new HoldingPeriods(context, table::isPinned);
     saver = new AttachmentSaver(context, table, holders, periods, downloads, isLimited);
     pinJobs =
         new PinJobs(

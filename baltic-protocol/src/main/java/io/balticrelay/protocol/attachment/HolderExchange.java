@@ -9,17 +9,20 @@ import io.balticrelay.protocol.identity.MemberId;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.BiConsumer;
 
 /**
  * Spreads each {@link HolderList} among its members, and finds those that have lost their copies.
  *
  * <p>A new version is forwarded over the existing links. A new link gets two probes: the newest
  * list that names its member, which an old or empty store lacks, and a random one. A member whose
- * state differs requests all such lists, and answers each that names it wrongly.
+ * state differs requests all such lists, and answers each that names it wrongly. A device that has
+ * started with a list but without its file reports that on each link to the list's members.
  */
 final class HolderExchange {
   private static final int MAX_UPSTREAM_COUNT = 1_024;
@@ -42,6 +45,12 @@ final class HolderExchange {
 
   /** The requested lists that are not sent yet. Each link is served once. */
   private final Map<Link, Queue<AttachmentId>> unsentIdsByLink = new LinkedHashMap<>();
+
+  /** The attachments whose lists named this device at its start, although it had no pinned file. */
+  private final Set<AttachmentId> lostIds = new LinkedHashSet<>();
+
+  /** The {@link #lostIds} that each link has yet to get. */
+  private final Map<Link, Queue<AttachmentId>> unreportedIdsByLink = new LinkedHashMap<>();
 
   /** What the exchange needs from the placements. */
   interface Host {
@@ -68,7 +77,13 @@ final class HolderExchange {
     this.periods = periods;
     this.host = host;
     tombstoneChecks = new TombstoneChecks(context, periods, this::onFrame);
-    batchTimer = context.createTimer(this::sendRequestedLists);
+    batchTimer = context.createTimer(this::sendBatches);
+    holders.getIds().stream().filter(this::isLost).forEach(lostIds::add);
+  }
+
+  private boolean isLost(AttachmentId id) {
+    HolderList list = holders.findList(id);
+    return list != null && list.holders().contains(context.getSelf()) && !table.isPinned(id);
   }
 
   void onLinkAdded(Link link) {
@@ -79,6 +94,12 @@ final class HolderExchange {
     }
     if (ids.size() > 1) {
       sendList(link, ids.get(context.getRandom().nextInt(ids.size() - 1)), Kind.PROBE);
+    }
+    lostIds.removeIf(id -> !isLost(id));
+    if (!lostIds.isEmpty()) {
+      ids.retainAll(lostIds);
+      unreportedIdsByLink.put(link, new ArrayDeque<>(ids));
+      batchTimer.scheduleWithin(0);
     }
   }
 
@@ -117,16 +138,14 @@ final class HolderExchange {
       unsentIdsByLink.computeIfAbsent(
           link, unused -> new ArrayDeque<>(holders.listSharedIds(link.getId())));
       batchTimer.scheduleWithin(0);
+    } else if (stored != null && stored.version() > list.version()) {
+      // The sender of a MISSING may have pinned the attachment again for that later version.
+      sendList(link, id, Kind.UPDATE);
     } else if (frame.kind() == Kind.MISSING) {
-      // The sender may have pinned the attachment again for a later version.
-      if (stored != null
-          && stored.version() == list.version()
-          && stored.listMembers().contains(link.getId())) {
+      if (stored != null && stored.listMembers().contains(link.getId())) {
         holders.removeMember(id, link.getId());
         host.onMemberLost(id);
       }
-    } else if (stored != null && stored.version() > list.version()) {
-      sendList(link, id, Kind.UPDATE);
     } else if (isNamedWrongly(id, list)) {
       if (stored == null && !table.isPinned(id) && periods.hasExpired(id)) {
         // What has expired is not lost, or the copies would renew one another forever.
@@ -185,7 +204,7 @@ final class HolderExchange {
    */
   private boolean shouldStore(MemberId sender, AttachmentId id, HolderList list) {
     HolderList stored = holders.findList(id);
-    if (stored == null) {
+    if (stored == null || stored.equals(HolderList.createPlaceholder(context.getSelf()))) {
       return table.findRole(id) == AttachmentRole.PINNED;
     }
     return list.version() > stored.version()
@@ -203,14 +222,26 @@ final class HolderExchange {
             member -> !member.equals(context.getSelf()) && context.getOverlay().isRevoked(member));
   }
 
-  private void sendRequestedLists() {
-    unsentIdsByLink.keySet().removeIf(link -> !Links.isOpen(context, link));
-    unsentIdsByLink.forEach(
+  private void sendBatches() {
+    sendBatch(unsentIdsByLink, (link, id) -> sendList(link, id, Kind.UPDATE));
+    sendBatch(
+        unreportedIdsByLink,
+        (link, id) -> {
+          if (isLost(id)) {
+            sendList(link, id, Kind.MISSING);
+          }
+        });
+  }
+
+  private void sendBatch(
+      Map<Link, Queue<AttachmentId>> idsByLink, BiConsumer<Link, AttachmentId> sender) {
+    idsByLink.keySet().removeIf(link -> !Links.isOpen(context, link));
+    idsByLink.forEach(
         (link, ids) -> {
           for (int count = 0;
               count < BATCH_SIZE && !ids.isEmpty() && link.isLiveLaneWritable();
               count++) {
-            sendList(link, ids.remove(), Kind.UPDATE);
+            sender.accept(link, ids.remove());
           }
           if (!ids.isEmpty()) {
             batchTimer.scheduleWithin(BATCH_INTERVAL_MILLIS);

@@ -29,6 +29,11 @@ public record HolderList(long version, @Nullable MemberId author, List<MemberId>
   /** 1,024 placements. */
   private static final long MAX_VERSION_INCREMENT = (CREATOR_MASK + 1) << 10;
 
+  /** Stands for the unknown list of a pin at {@code holder}. Any received list replaces it. */
+  static HolderList createPlaceholder(MemberId holder) {
+    return new HolderList(0, null, List.of(holder));
+  }
+
   static HolderList fromProto(AttachmentSchema.HolderList fields) {
     WireReader.requireCount("holders", fields.getHoldersCount(), Placement.HOLDER_COUNT);
     return new HolderList(

@@ -16,7 +16,7 @@ public record HolderListFrame(AttachmentId id, Kind kind, HolderList list)
     REQUEST,
     /** A list to store. */
     UPDATE,
-    /** Answers an update that names the sender, which no longer has the attachment. */
+    /** A list that names the sender, which no longer has the attachment. */
     MISSING
   }
 

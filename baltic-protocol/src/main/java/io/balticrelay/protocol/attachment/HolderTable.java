@@ -8,6 +8,7 @@ import io.balticrelay.protocol.port.Counter;
 import io.balticrelay.protocol.port.StateStore;
 import io.balticrelay.protocol.wire.MalformedDataException;
 import io.balticrelay.protocol.wire.schema.AttachmentSchema.SavedRecord;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -28,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class HolderTable {
   private static final String OWN_KEY_PREFIX = "attachment/";
   private static final String PINNED_KEY_PREFIX = "attachment-holders/";
+  private static final String REVOCATION_COUNT_KEY = "attachment-revocation-count";
   private static final int SYNC_DELAY_MILLIS = 1_000;
 
   private final NodeContext context;
@@ -175,6 +177,26 @@ final class HolderTable {
           .ifPresent(holders::add);
     }
     return List.copyOf(holders);
+  }
+
+  /**
+   * Gives each of {@code pinnedIds} without a list a placeholder, if {@code revocationCount} has
+   * risen. The revoked member may have been a holder, and release 0.2.0 sends no list.
+   */
+  void addPlaceholders(List<AttachmentId> pinnedIds, long revocationCount) {
+    byte[] bytes = getState().readValue(REVOCATION_COUNT_KEY);
+    long storedCount =
+        bytes == null || bytes.length != Long.BYTES ? 0 : ByteBuffer.wrap(bytes).getLong();
+    if (revocationCount > storedCount) {
+      pinnedIds.stream()
+          .filter(id -> !entries.containsKey(id))
+          .forEach(id -> putList(id, HolderList.createPlaceholder(context.getSelf())));
+      getState()
+          .writeValue(
+              REVOCATION_COUNT_KEY,
+              ByteBuffer.allocate(Long.BYTES).putLong(revocationCount).array());
+      context.requestDelayedSync(SYNC_DELAY_MILLIS);
+    }
   }
 
   /** Removes a {@code member} that is revoked, or has lost {@code id}. */

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -40,7 +41,14 @@ final class HoldingPeriods {
   /** A receipt rewrites one record, and a state value has at most 1 MiB. */
   private static final int MAX_RECORD_ID_COUNT = 1_024;
 
+  /** Twice the interval of the pruning runs. */
+  private static final int MAX_CHECK_AGE_MILLIS = 7_200_000;
+
   private final NodeContext context;
+  private final Predicate<AttachmentId> isPinned;
+
+  /** The wall time at which a run has last applied each channel's policy. */
+  private final Map<ChannelId, Long> checkTimesByChannel = new HashMap<>();
 
   /** The record key of each hash prefix, for the channels that were used since their last run. */
   private final Map<ChannelId, Map<Long, String>> recordKeysByChannel = new HashMap<>();
@@ -54,8 +62,9 @@ final class HoldingPeriods {
   private long removalCount;
   private long syncedRemovalCount;
 
-  HoldingPeriods(NodeContext context) {
+  HoldingPeriods(NodeContext context, Predicate<AttachmentId> isPinned) {
     this.context = context;
+    this.isPinned = isPinned;
   }
 
   /** Precedes the {@link #expireAttachments} calls of a run, which may follow seconds later. */
@@ -88,23 +97,27 @@ final class HoldingPeriods {
       HoldingRecord record = readRecord(key);
       List<AttachmentId> heldIds =
           record.getHashPrefixesList().stream()
-              .map(unrecordedIds::remove)
+              .map(unrecordedIds::get)
               .filter(Objects::nonNull)
+              // The time in a record of release 0.2.0 may precede a receipt.
+              .filter(id -> record.getFollowsReceipts() || !isPinned.test(id))
               .collect(Collectors.toList());
+      List<Long> heldPrefixes =
+          heldIds.stream().map(id -> id.hash().word0()).collect(Collectors.toList());
+      heldPrefixes.forEach(unrecordedIds::remove);
       if (heldIds.isEmpty() || run.getMillisSince(record.getTime()) >= periodMillis) {
         // First, so that a full disk has space for the removal of the record.
         heldIds.forEach(deleter);
         getState().removeValue(key);
-        addRecords(
-            getTombstoneKeyPrefix(channel),
-            run.getTime(),
-            periodMillis,
-            heldIds.stream().map(id -> id.hash().word0()).collect(Collectors.toList()));
+        addRecords(getTombstoneKeyPrefix(channel), run.getTime(), periodMillis, heldPrefixes);
         continue;
       }
-      ByteString time = run.limitTime(record.getTime());
-      if (!time.equals(record.getTime())) {
-        getState().writeValue(key, record.toBuilder().setTime(time).build().toByteArray());
+      HoldingRecord.Builder newRecord = record.toBuilder().setTime(run.limitTime(record.getTime()));
+      if (!record.getFollowsReceipts()) {
+        newRecord.setFollowsReceipts(true).clearHashPrefixes().addAllHashPrefixes(heldPrefixes);
+      }
+      if (!newRecord.build().equals(record)) {
+        getState().writeValue(key, newRecord.build().toByteArray());
       }
     }
     addRecords(getKeyPrefix(channel), run.getTime(), 0, new ArrayList<>(unrecordedIds.keySet()));
@@ -226,6 +239,19 @@ final class HoldingPeriods {
     }
   }
 
+  /** Reports that a run has applied the current policy of {@code channel}. */
+  void recordCheck(ChannelId channel) {
+    checkTimesByChannel.put(channel, context.getWallTimeMillis());
+  }
+
+  /** Returns whether the period of {@code id} has started, and no recent run has checked it. */
+  boolean awaitsCheck(AttachmentId id) {
+    Long checkMillis = checkTimesByChannel.get(id.channel());
+    return (checkMillis == null
+            || Math.abs(context.getWallTimeMillis() - checkMillis) > MAX_CHECK_AGE_MILLIS)
+        && hasStarted(id);
+  }
+
   private Map<Long, String> getRecordKeys(ChannelId channel) {
     return recordKeysByChannel.computeIfAbsent(channel, this::readRecordKeys);
   }
@@ -238,12 +264,11 @@ final class HoldingPeriods {
     return recordKeys;
   }
 
-  /** Returns an empty record for a malformed one, and for one whose time may precede a receipt. */
+  /** Returns an empty record for a malformed one. */
   private HoldingRecord readRecord(String key) {
     byte[] bytes = getState().readValue(key);
     try {
-      HoldingRecord record = HoldingRecord.parseFrom(bytes == null ? new byte[0] : bytes);
-      return record.getFollowsReceipts() ? record : HoldingRecord.getDefaultInstance();
+      return HoldingRecord.parseFrom(bytes == null ? new byte[0] : bytes);
     } catch (InvalidProtocolBufferException e) {
       return HoldingRecord.getDefaultInstance();
     }

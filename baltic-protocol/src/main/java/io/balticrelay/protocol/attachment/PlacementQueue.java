@@ -3,6 +3,7 @@ package io.balticrelay.protocol.attachment;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The placements of one priority. Those with a delegate are active, and the others rotate. */
@@ -59,8 +60,11 @@ final class PlacementQueue {
     return hasTimedOut;
   }
 
-  /** Fills up to {@code slotCount} slots. Returns a placement that found no delegate, or null. */
-  @Nullable AttachmentId startPlacements(int slotCount) {
+  /**
+   * Fills up to {@code slotCount} slots, and skips what {@code isDeferred}. Returns a placement
+   * that found no delegate, or null.
+   */
+  @Nullable AttachmentId startPlacements(int slotCount, Predicate<AttachmentId> isDeferred) {
     AttachmentId stalledId = null;
     for (int attemptCount = Math.min(MAX_ATTEMPT_COUNT, waitingPlacements.size());
         attemptCount > 0 && activePlacements.size() < slotCount;
@@ -69,8 +73,12 @@ final class PlacementQueue {
       AttachmentId id = entry.getKey();
       Placement placement = entry.getValue();
       waitingPlacements.remove(id);
-      updatePlacement(id, placement);
-      stalledId = waitingPlacements.containsKey(id) ? id : stalledId;
+      if (isDeferred.test(id)) {
+        waitingPlacements.put(id, placement);
+      } else {
+        updatePlacement(id, placement);
+        stalledId = waitingPlacements.containsKey(id) ? id : stalledId;
+      }
     }
     return stalledId;
   }

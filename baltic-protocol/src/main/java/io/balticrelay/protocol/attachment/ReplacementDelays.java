@@ -21,7 +21,7 @@ final class ReplacementDelays {
   private static final int RANK_DELAY_MILLIS = 30_000;
 
   /** Lets the first pruning run of a returning device end, since a new holder has a new period. */
-  private static final int PRUNING_DELAY_MILLIS = 30_000;
+  static final int PRUNING_DELAY_MILLIS = 30_000;
 
   private static final int POLL_MILLIS = 2_000;
 
