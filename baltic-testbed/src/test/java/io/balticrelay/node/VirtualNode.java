@@ -214,6 +214,11 @@ public final class VirtualNode {
         };
   }
 
+  /** Makes each read of an attachment's blocks take {@code delayMillis} longer. */
+  public void delayAttachmentReads(long delayMillis) {
+    threads.extraMillisByMethod.put("readBlocks", delayMillis);
+  }
+
   public void closeNode() {
     threads.runClosingCall(node::close);
   }

@@ -13,7 +13,9 @@ import io.netty.util.concurrent.ImmediateEventExecutor;
 import io.netty.util.concurrent.ScheduledFuture;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.Delayed;
 import java.util.concurrent.TimeUnit;
@@ -41,6 +43,9 @@ final class VirtualThreads {
 
   /** Runs after each deferred callback task. */
   Runnable callbackListener = () -> {};
+
+  /** The extra duration of each worker task that a method of this name submits. */
+  final Map<String, Long> extraMillisByMethod = new HashMap<>();
 
   VirtualThreads(VirtualProcess process, LongSupplier workerDelayMicros) {
     this.process = process;
@@ -124,13 +129,26 @@ final class VirtualThreads {
   private void addWorkerTask(Runnable task) {
     workerTasks.add(task);
     process.scheduleMicros(
-        workerDelayMicros.getAsLong(),
+        workerDelayMicros.getAsLong() + 1000 * computeExtraMillis(),
         () -> {
           runProtocolTasks();
           if (workerTasks.remove(task)) {
             runBlockingCall(task);
           }
         });
+  }
+
+  private long computeExtraMillis() {
+    return extraMillisByMethod.isEmpty()
+        ? 0
+        : StackWalker.getInstance()
+            .walk(
+                frames ->
+                    frames
+                        .mapToLong(
+                            frame -> extraMillisByMethod.getOrDefault(frame.getMethodName(), 0L))
+                        .max()
+                        .orElse(0));
   }
 
   private final class VirtualExecutor extends AbstractEventLoop {

@@ -48,6 +48,15 @@ final class AttachmentDownload extends Transfer {
 
   private boolean isClosed;
 
+  /** The total time without a source, or with only silent ones. */
+  private long silenceMillis;
+
+  private long silenceUpdateMillis;
+
+  // The time and the value of silenceMillis when the last block was stored.
+  private long progressMillis;
+  private long progressSilenceMillis;
+
   /** Receives the changes of a download that is not closed. */
   interface Listener {
     void onProgress(AttachmentDownload download);
@@ -69,6 +78,8 @@ final class AttachmentDownload extends Transfer {
     this.store = store;
     this.listener = listener;
     sources = new SourceSet(context, routes, id);
+    progressMillis = context.getTimeMillis();
+    silenceUpdateMillis = progressMillis;
     storedChunks.set(0, isComplete ? id.getChunkCount() : 0);
     transfers.addTransfer(this);
   }
@@ -160,14 +171,30 @@ final class AttachmentDownload extends Transfer {
 
   /** Follows a change of the demands, the links or the time. */
   void updateState() {
+    updateSilence();
     dueChunks.clear();
     if (!isScanning && !isClosed) {
       dueChunks.or(getMissingChunks(demand -> demand.hasSpace));
     }
     if (hasDueChunks()) {
-      sources.updateSources(dueChunks, demands);
+      // Further sources also help if the present ones are slow, and the downlink has room.
+      long stallMillis =
+          transfers.hasSpareCapacity()
+              ? context.getTimeMillis() - progressMillis
+              : silenceMillis - progressSilenceMillis;
+      sources.updateSources(dueChunks, demands, stallMillis);
       transfers.scheduleRequests(0);
     }
+  }
+
+  /** Returns a clock that stops while the download waits for its turn or for arriving bytes. */
+  long updateSilence() {
+    long nowMillis = context.getTimeMillis();
+    if (nowMillis > silenceUpdateMillis && !transfers.isProgressing(this)) {
+      silenceMillis += nowMillis - silenceUpdateMillis;
+    }
+    silenceUpdateMillis = nowMillis;
+    return silenceMillis;
   }
 
   void reportProgress() {
@@ -235,6 +262,7 @@ final class AttachmentDownload extends Transfer {
         Math.min(
             candidates.nextClearBit(firstIndex) - firstIndex,
             Math.max(1, pipeline.getRequestBytes() / AttachmentId.CHUNK_BYTES));
+    chunkCount = pipeline.getBytesPerMilli() == 0 ? 1 : chunkCount;
     if (isSwarming()) {
       int skippedCount = context.getRandom().nextInt(candidates.cardinality());
       firstIndex = candidates.stream().skip(skippedCount).findFirst().orElse(firstIndex);
@@ -313,6 +341,8 @@ final class AttachmentDownload extends Transfer {
             if (writtenCount < response.blocks().size()) {
               rejectSource("a forged block");
             } else {
+              progressMillis = context.getTimeMillis();
+              progressSilenceMillis = updateSilence();
               sources.recordProgress();
             }
             finishIfProcessed();

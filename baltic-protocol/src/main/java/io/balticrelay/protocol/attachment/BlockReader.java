@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads consecutive verified blocks for the application, and fetches those that are missing. */
 public final class BlockReader extends Demand {
   private static final int MAX_BLOCK_COUNT = 8;
+  private static final int MIN_CHECK_INTERVAL_MILLIS = 50;
 
   /** A block that is unreadable so often, although it is written again, is on a failing disk. */
   private static final int MAX_READ_ATTEMPT_COUNT = 4;
@@ -27,12 +28,15 @@ public final class BlockReader extends Demand {
   private int attemptCount;
   private boolean isReading;
 
+  /** The value of the download's silence clock at which the open read times out. */
+  private long timeoutSilenceMillis;
+
   /** Receives the one outcome of a read. */
   public interface Listener {
     /** Takes at least one block. */
     void onBlocks(int firstIndex, List<ByteBuffer> blocks);
 
-    /** Reports that no block has arrived within the timeout. The read may be repeated. */
+    /** Reports that no source has sent anything for the timeout. The read may be repeated. */
     void onTimeout();
 
     void onFailure(StoreException failure);
@@ -52,7 +56,7 @@ public final class BlockReader extends Demand {
     this.downloads = downloads;
     this.timeoutMillis = timeoutMillis;
     nextIndex = firstIndex;
-    timeoutTimer = context.createTimer(() -> takeListener().onTimeout());
+    timeoutTimer = context.createTimer(this::checkTimeout);
     download = downloads.addDemand(id, this);
   }
 
@@ -72,6 +76,15 @@ public final class BlockReader extends Demand {
     timeoutTimer.cancel();
     store.recordUse(id);
     downloads.removeDemand(id, this);
+  }
+
+  private void checkTimeout() {
+    long remainingMillis = timeoutSilenceMillis - download.updateSilence();
+    if (remainingMillis > 0) {
+      timeoutTimer.scheduleWithin(Math.max(MIN_CHECK_INTERVAL_MILLIS, remainingMillis));
+    } else {
+      takeListener().onTimeout();
+    }
   }
 
   private Listener takeListener() {
@@ -96,6 +109,7 @@ public final class BlockReader extends Demand {
         Math.min(
             MAX_BLOCK_COUNT, Math.min(endIndex - nextIndex, download.countStoredRun(nextIndex)));
     if (blockCount == 0) {
+      timeoutSilenceMillis = download.updateSilence() + timeoutMillis;
       timeoutTimer.scheduleWithin(timeoutMillis);
     } else {
       isReading = true;

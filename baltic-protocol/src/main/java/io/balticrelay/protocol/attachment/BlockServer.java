@@ -2,9 +2,11 @@ package io.balticrelay.protocol.attachment;
 
 import io.balticrelay.protocol.channel.Link;
 import io.balticrelay.protocol.channel.NodeContext;
+import io.balticrelay.protocol.context.Timer;
 import io.balticrelay.protocol.port.Counter;
 import io.balticrelay.protocol.transfer.ServingJob;
 import io.balticrelay.protocol.transfer.ServingQueues;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -12,6 +14,10 @@ import java.util.Map;
 
 /** Tells neighbors which chunks this device has, and serves their verified blocks. */
 final class BlockServer {
+  // A read blocks the messages behind it on the same lane for at most these times.
+  private static final int MIN_READ_TIMEOUT_MILLIS = 2_000;
+  private static final int MAX_READ_TIMEOUT_MILLIS = 8_000;
+
   private final NodeContext context;
   private final ServingQueues queues;
   private final AttachmentStore store;
@@ -20,6 +26,12 @@ final class BlockServer {
 
   /** For each incomplete download, the last answer to each link that has asked. */
   private final Map<AttachmentId, Map<Link, Availability>> subscriptions = new HashMap<>();
+
+  /** An element for each read that has timed out and has not returned. */
+  private final List<AttachmentId> overdueReads = new ArrayList<>();
+
+  /** Follows the duration of the last read, so that a disk that is always slow still serves. */
+  private long readTimeoutMillis = MIN_READ_TIMEOUT_MILLIS;
 
   BlockServer(
       NodeContext context,
@@ -114,16 +126,42 @@ final class BlockServer {
     }
 
     @Override
+    public int getRefusalMillis() {
+      return overdueReads.contains(request.id()) ? MIN_READ_TIMEOUT_MILLIS : 0;
+    }
+
+    @Override
     public void sendPart(int maxBytes, Runnable onSent) {
       int blockCount =
           Math.min(
               Math.min(BlockResponse.MAX_BLOCK_COUNT, request.getEndIndex() - nextIndex),
               Math.max(1, maxBytes / AttachmentId.CHUNK_BYTES));
+      long startMillis = context.getTimeMillis();
+      Timer timeoutTimer =
+          context.createTimer(
+              () -> {
+                overdueReads.add(request.id());
+                isFinished = true;
+                if (!link.isLiveLaneFull()) {
+                  sendRefusal(MIN_READ_TIMEOUT_MILLIS);
+                }
+                onSent.run();
+              });
+      timeoutTimer.scheduleWithin(readTimeoutMillis);
       store.readBlocks(
           request.id(),
           nextIndex,
           blockCount,
           blocks -> {
+            timeoutTimer.cancel();
+            long durationMillis = context.getTimeMillis() - startMillis;
+            readTimeoutMillis =
+                Math.max(
+                    MIN_READ_TIMEOUT_MILLIS, Math.min(MAX_READ_TIMEOUT_MILLIS, 2 * durationMillis));
+            if (isFinished) {
+              overdueReads.remove(request.id());
+              return;
+            }
             int firstIndex = nextIndex;
             nextIndex += blocks.size();
             isFinished = blocks.size() < blockCount || nextIndex == request.getEndIndex();

@@ -47,7 +47,6 @@ final class SourceSet {
   private @Nullable Link proxy;
   private long proxyStartMillis;
   private long nextProxyRequestMillis;
-  private long progressMillis;
   private long nextSearchMillis;
   private int searchCount;
   private boolean usesFallbacks;
@@ -72,7 +71,6 @@ final class SourceSet {
     this.routes = routes;
     this.id = id;
     startMillis = context.getTimeMillis();
-    progressMillis = startMillis;
   }
 
   @Nullable Source findSource(Link link) {
@@ -104,7 +102,6 @@ final class SourceSet {
   }
 
   void recordProgress() {
-    progressMillis = context.getTimeMillis();
     searchCount = 0;
     failedProxies.clear();
   }
@@ -124,8 +121,11 @@ final class SourceSet {
     return links;
   }
 
-  /** Takes the next step that the {@code dueChunks} of {@code demands} need. */
-  void updateSources(BitSet dueChunks, List<Demand> demands) {
+  /**
+   * Takes the next step that the {@code dueChunks} of {@code demands} need, after {@code
+   * stallMillis} in which the sources have failed to deliver a block.
+   */
+  void updateSources(BitSet dueChunks, List<Demand> demands, long stallMillis) {
     long nowMillis = context.getTimeMillis();
     boolean isRead = Demand.hasPurpose(demands, Demand.Purpose.READ);
     boolean isAwaited = isRead || Demand.hasPurpose(demands, Demand.Purpose.PROXY);
@@ -134,8 +134,7 @@ final class SourceSet {
       nextSearchMillis = 0;
     }
     wasRead = isRead;
-    boolean isStalled =
-        nowMillis - progressMillis >= (isAwaited ? READER_STALL_MILLIS : HOLDER_STALL_MILLIS);
+    boolean isStalled = stallMillis >= (isAwaited ? READER_STALL_MILLIS : HOLDER_STALL_MILLIS);
     boolean queriesAllLinks =
         isStalled || demands.stream().anyMatch(demand -> !maySupply(demand.getUpstream()));
     askNeighbors(demands, queriesAllLinks);
@@ -157,7 +156,7 @@ final class SourceSet {
         !listLinks(dueChunks).isEmpty()
             || sources.values().stream().anyMatch(source -> source.isPinning);
     if (proxy != null || !hasSource || isStalled) {
-      updateProxy(demands.stream().mapToInt(Demand::getDistanceLimit).min().orElse(0));
+      updateProxy(demands.stream().mapToInt(Demand::getDistanceLimit).min().orElse(0), stallMillis);
     }
     if (isStalled || !(hasSource || proxy != null || expectsRoute)) {
       usesFallbacks = true;
@@ -196,12 +195,12 @@ final class SourceSet {
   }
 
   /** Keeps the proxy while it has a route and the download progresses. */
-  private void updateProxy(int distanceLimit) {
+  private void updateProxy(int distanceLimit, long stallMillis) {
     long nowMillis = context.getTimeMillis();
     if (proxy != null
         && (!Links.isAlive(context, proxy)
             || routes.getDistance(id, proxy) >= distanceLimit
-            || nowMillis - Math.max(proxyStartMillis, progressMillis) >= READER_STALL_MILLIS)) {
+            || Math.min(nowMillis - proxyStartMillis, stallMillis) >= READER_STALL_MILLIS)) {
       failedProxies.add(proxy);
       proxy = null;
     }

@@ -108,7 +108,7 @@ final class SourceTarget {
     int baseCount = budget.isUnderused() ? Math.max(sourceCount, presentCount) : presentCount;
     long count = Math.max(initialCount, addedCount == 0 ? 0 : baseCount + addedCount);
     // The channels share the links in proportion to their backlogs.
-    long shareCount = MAX_SOURCE_COUNT * dueBytes / Math.max(dueBytes, budget.getDueBytes());
+    long shareCount = MAX_SOURCE_COUNT * dueBytes / Math.max(dueBytes, budget.getDueMessageBytes());
     sourceCount =
         (int) Math.min(Math.max(MIN_DIRECT_COUNT, shareCount), Math.max(sourceCount, count));
     int linkCount = Math.min(channel.countPeers() + sourceCount - presentCount, 2 * sourceCount);
@@ -127,7 +127,7 @@ final class SourceTarget {
         return 0;
       }
       double bytesPerMilli = (double) (budget.getArrivedBytes() - periodStartBytes) / elapsedMillis;
-      boolean isLong = budget.getDueBytes() > bytesPerMilli * LONG_BACKLOG_MILLIS;
+      boolean isLong = budget.getDueMessageBytes() > bytesPerMilli * LONG_BACKLOG_MILLIS;
       // Noise may hide the gain of a source, and a new link may have stayed relayed.
       boolean isRetry = ++periodCount % RETRY_PERIOD_COUNT == 0 && budget.isUnderused();
       if ((isRetry || bytesPerMilli >= MIN_RATE_GAIN * maxBytesPerMilli) && (isLong || !wasFull)) {

@@ -7,6 +7,9 @@ public abstract class Transfer {
   /** The bytes of the open requests, which the pipelines maintain. */
   long requestedBytes;
 
+  /** The position of its last request in the {@link BackgroundRotation}. */
+  long lastTurn;
+
   /** The order in which transfers get the budget. */
   public enum Priority {
     /** Completes within a few round trips, and so hardly delays the others. */
@@ -17,7 +20,7 @@ public abstract class Transfer {
     HIGH,
     /** These transfers end together, so that all their sources stay in use. */
     NORMAL,
-    /** Gets only the budget that all other transfers leave. */
+    /** Gets the budget that all other transfers leave, by the {@link BackgroundRotation}. */
     BACKGROUND
   }
 
@@ -29,6 +32,10 @@ public abstract class Transfer {
   protected abstract long getDueBytes();
 
   protected abstract Priority getPriority();
+
+  final boolean isBackground() {
+    return getPriority() == Priority.BACKGROUND;
+  }
 
   /** Returns the pipelines of the neighbors that may have unclaimed parts. */
   protected abstract List<RequestPipeline> listSources();
