@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Runs authors that each make one random call after another, often within milliseconds, and checks every reply against a sequential model.
 
-Usage: session_load.py SEED [--duration S] [--operations a,b,...] [--size BYTES] [--holder-faults] [--holder-launcher PATH] [--out DIRECTORY]
+Usage: session_load.py SEED [OPTIONS]; --help lists them.
 Operations: post, lines, retry, conflict, state, follow, unfollow, evict, sync, disconnect, connect, sleep, kill, stop, read.
 After a complete sync: wipe, restore, lose_state, lose_outbox; with --unsaved-losses at any time. A name that is repeated is chosen more often.
 Each author has one client, so its posts have a total order. Exit code: 0 without a violation, 1 with one, 2 for a setup failure.
@@ -26,6 +26,7 @@ from audit_client import create_private_channel, decode_message, get_channel_pat
 from cluster import CheckError, map_concurrently
 from netlab import Lab, LabNode, start_connected
 from record_support import require_promise, run_reduced_case
+from shaper import LinkProfile, attach_shaper
 
 DEFAULT_OPERATIONS = "post,post,post,post,post,lines,retry,retry,conflict,state,state,follow,follow,follow,unfollow,evict,sync,disconnect,connect,sleep,read,read,kill"
 OPEN_CHANNELS = ["c0", "c1", "c2"]
@@ -36,6 +37,7 @@ parser.add_argument("--operations", default=DEFAULT_OPERATIONS)
 parser.add_argument("--options", default="normal,normal,high,paused,on-demand,max_bytes,since", help="the options that a follow selects from")
 parser.add_argument("--size", type=int, default=200)
 parser.add_argument("--authors", type=int, default=3)
+parser.add_argument("--delay-ms", type=int, default=0, help="each way, at the NAT of each author")
 parser.add_argument("--private", action="store_true")
 parser.add_argument("--unsaved-losses", action="store_true")
 parser.add_argument("--holder-faults", action="store_true")
@@ -340,6 +342,9 @@ def run_session_load(lab: Lab) -> str:
     nodes = [lab.add_private_node(f"a{index}", channels=[*OPEN_CHANNELS, f"solo{index}"]) for index in range(OPTIONS.authors)]
     for holder in holders[2:] if OPTIONS.holder_launcher else ():
         holder.command_prefix = ["sh", "-c", f'shift; exec {OPTIONS.holder_launcher} "$@"', "sh"]
+    for node in nodes if OPTIONS.delay_ms else ():
+        profile = LinkProfile(rate_mbit=5, delay_ms=OPTIONS.delay_ms)
+        attach_shaper(lab, node.router, profile, profile)
     start_connected(holders + nodes)
     channels = OPEN_CHANNELS + ([create_private_channel(holders[0], "private", holders[1:] + nodes)] if OPTIONS.private else [])
     authors = [Author(node, [*channels, node.channels[-1]]) for node in nodes]
