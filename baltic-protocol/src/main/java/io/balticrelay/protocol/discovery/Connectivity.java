@@ -129,6 +129,7 @@ public final class Connectivity implements FrameDispatcher.ConnectionHandler {
   /** Runs the periodic work. Call it once a second while online. */
   public void onTick() {
     nat.onTick();
+    invites.expireInvites();
     prober.onTick();
     publishNatType();
     exchange.onTick(prober.getPublicAddresses());

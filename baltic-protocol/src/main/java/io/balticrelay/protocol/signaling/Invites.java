@@ -24,9 +24,10 @@ public final class Invites {
 
   private static final int MAX_OPEN_OFFER_COUNT = 64;
 
-  /** An accepted offer reserves a slot of the active view, and punches until it ends. */
+  /** An accepted offer punches until it ends. */
   private static final int MAX_ACCEPTED_COUNT = 8;
 
+  private static final int RESULT_POLL_MILLIS = 100;
   private static final int MAX_USED_COUNT = 256;
   private static final int MAX_TEXT_LENGTH = 4096;
   private static final String OFFER_PREFIX = "baltic-offer-2:";
@@ -60,6 +61,15 @@ public final class Invites {
   /** Returns why the latest invite gave no link, or null if it did or is no longer recent. */
   public @Nullable String getLastFailure() {
     return self.getTimeMillis() - failureMillis < LIFETIME_MILLIS ? lastFailure : null;
+  }
+
+  /** Ends the invites that have expired by the wall clock, as during a suspension. */
+  public void expireInvites() {
+    handshakes.failHandshakes(
+        handshake ->
+            handshake.broker == null
+                && self.getScheduler().getWallTimeMillis() - handshake.startWallMillis
+                    > LIFETIME_MILLIS);
   }
 
   /** Returns a new offer, which the first member to answer it may use. */
@@ -99,12 +109,13 @@ public final class Invites {
   /**
    * Dials the answerer.
    *
-   * @param onResult takes null once the link is up, or else the cause, within {@link
+   * @param onResult takes null once the peer has confirmed a link, or else the cause, within {@link
    *     Offer#MAX_TIMEOUT_MILLIS}
    */
   public void acceptAnswer(String text, Consumer<@Nullable String> onResult) {
     Answer answer = decodeFrame(ANSWER_PREFIX, text, Answer::readFrom);
     requireOtherMember(answer.answerer().id());
+    expireInvites();
     Handshake handshake = handshakes.findHandshake(answer.nonce());
     if (handshake == null || handshake.broker != null || handshake.peer != null) {
       throw new IllegalArgumentException(
@@ -112,8 +123,8 @@ public final class Invites {
     }
     handshake.peer = answer.answerer();
     handshake.remote = answer.endpoint();
-    handshakes.addHandshake(handshake, Offer.MAX_TIMEOUT_MILLIS);
-    if (sessions.isLinked(answer.answerer().id())) {
+    startTimeout(handshake, Offer.MAX_TIMEOUT_MILLIS);
+    if (hasConfirmedLink(answer.answerer().id())) {
       // The answerer may have dropped the invite for that link. If not, the link may be stale.
       openConnection(handshake, failure -> {});
       onResult.accept(null);
@@ -133,16 +144,45 @@ public final class Invites {
 
           @Override
           public void onFailed(@Nullable Refusal refusal) {
-            MemberId peer = handshake.getPeerId();
             String failure =
-                "the invite gave no link to device " + peer + ": " + describeFailure(handshake);
-            boolean isSuperseded = sessions.isLinked(peer) || handshakes.isLinkPending(peer);
-            lastFailure = isSuperseded ? null : failure;
-            failureMillis = self.getTimeMillis();
-            onResult.accept(sessions.isLinked(peer) ? null : failure);
+                "the invite gave no link to device "
+                    + handshake.getPeerId()
+                    + ": "
+                    + describeFailure(handshake);
+            if (handshake.session == null) {
+              reportResult(handshake, failure, onResult);
+            } else {
+              // A link that replaces this one is registered after this one has closed.
+              self.getScheduler().schedule(0, () -> reportResult(handshake, failure, onResult));
+            }
           }
         };
     negotiator.openConnection(handshake);
+  }
+
+  /** Until its deadline, a failed invite awaits a link to the same peer that has crossed it. */
+  private void reportResult(Handshake failed, String failure, Consumer<@Nullable String> onResult) {
+    MemberId peer = failed.getPeerId();
+    boolean isLinked = hasConfirmedLink(peer);
+    boolean isSuperseded =
+        sessions.isLinked(peer)
+            || !handshakes.selectHandshakes(other -> other.getPeerId().equals(peer)).isEmpty();
+    if (!isLinked
+        && isSuperseded
+        && self.getTimeMillis() + RESULT_POLL_MILLIS
+            <= failed.startMillis + Offer.MAX_TIMEOUT_MILLIS) {
+      self.getScheduler()
+          .schedule(RESULT_POLL_MILLIS, () -> reportResult(failed, failure, onResult));
+      return;
+    }
+    lastFailure = sessions.isLinked(peer) || handshakes.isLinkPending(peer) ? null : failure;
+    failureMillis = self.getTimeMillis();
+    onResult.accept(isLinked ? null : failure);
+  }
+
+  private boolean hasConfirmedLink(MemberId peer) {
+    Session link = sessions.findLink(peer);
+    return link != null && link.isAlive() && link.getHello() != null;
   }
 
   private String describeFailure(Handshake handshake) {
@@ -157,7 +197,7 @@ public final class Invites {
       };
     }
     if (self.getTimeMillis() - handshake.startMillis < Offer.MAX_TIMEOUT_MILLIS) {
-      return "the attempt was canceled by a disconnect or by a newer ticket";
+      return "the attempt was canceled by a disconnect, a suspension or a newer ticket";
     }
     String cause;
     if (paths.mayBypassNat(remote)) {
@@ -191,8 +231,13 @@ public final class Invites {
               + " s, or disconnect to cancel all");
     }
     Handshake handshake = new Handshake(offer, isOfferer, null);
-    handshakes.addHandshake(handshake, LIFETIME_MILLIS);
+    startTimeout(handshake, LIFETIME_MILLIS);
     return handshake;
+  }
+
+  private void startTimeout(Handshake handshake, int timeoutMillis) {
+    handshake.startWallMillis = self.getScheduler().getWallTimeMillis();
+    handshakes.addHandshake(handshake, timeoutMillis);
   }
 
   /** Leaves the channels out of the text; the first frame on the link carries them. */

@@ -34,8 +34,11 @@ final class PathNegotiator {
 
   /** Starts to race the direct paths and the relays of an answered ticket. */
   void openConnection(Handshake handshake) {
+    Endpoint remote = Objects.requireNonNull(handshake.remote);
     List<Candidate> candidates =
-        paths.getDirectCandidates(Objects.requireNonNull(handshake.remote));
+        handshake.broker == null
+            ? paths.getInviteCandidates(remote)
+            : paths.getDirectCandidates(remote);
     if (Objects.requireNonNull(handshake.peer).isPublic()) {
       candidates = paths.addContactPaths(handshake.getPeerId(), candidates);
     }

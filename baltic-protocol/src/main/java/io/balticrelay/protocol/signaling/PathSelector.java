@@ -97,8 +97,16 @@ public final class PathSelector {
    * from here: loopback unless this member uses it too, and the private addresses of another site.
    */
   List<Candidate> getDirectCandidates(Endpoint remote) {
+    return getDirectCandidates(remote, isOtherSite(remote));
+  }
+
+  /** Includes all private addresses: without a peer, the mapped ones may be a former network's. */
+  List<Candidate> getInviteCandidates(Endpoint remote) {
+    return getDirectCandidates(remote, false);
+  }
+
+  private List<Candidate> getDirectCandidates(Endpoint remote, boolean isOtherSite) {
     Set<InetSocketAddress> addresses = new LinkedHashSet<>(remote.mappedAddresses());
-    boolean isOtherSite = isOtherSite(remote);
     for (InetSocketAddress address : remote.localAddresses()) {
       if (!isOtherSite || !address.getAddress().isSiteLocalAddress() || isOnLink(address)) {
         addresses.add(address);

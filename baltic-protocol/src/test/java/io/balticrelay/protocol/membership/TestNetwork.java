@@ -53,6 +53,9 @@ final class TestNetwork {
   /** Whether new connections between two members fail, while their open ones work. */
   BiPredicate<TestMember, TestMember> dropsHandshakes = (first, second) -> false;
 
+  /** Whether the last flights take time, so that the dialer is established before the acceptor. */
+  boolean delaysAcceptors;
+
   /** Sees each frame with its sender, and drops it by returning false. */
   BiPredicate<TestMember, Frame> frameFilter = (sender, frame) -> true;
 

@@ -284,8 +284,16 @@ final class TestTransport implements StubTransport {
           && !acceptor.isClosed
           && canReachRemote()
           && !matchesEnds(network.dropsHandshakes)) {
-        listener.onConnected(this);
-        acceptor.getTransport().listener.onConnected(acceptor);
+        if (network.delaysAcceptors) {
+          acceptor.deliver(
+              dialerListener -> {
+                deliver(acceptorListener -> acceptorListener.onConnected(acceptor));
+                dialerListener.onConnected(this);
+              });
+        } else {
+          listener.onConnected(this);
+          acceptor.getTransport().listener.onConnected(acceptor);
+        }
       } else {
         remote = null;
         acceptor.remote = null;
