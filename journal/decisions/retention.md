@@ -8,7 +8,7 @@
 | Uptime only | Safe, but a phone that runs ten minutes an hour keeps six periods. |
 | The wall clock, ignoring jumps | A jump cannot be told from a month in a drawer. |
 | One holding clock that jumps when neighbors confirm the wall clock | Messages fetched just before the confirmation would age by the whole absence. |
-| Two stamps for each log position: uptime, and the first confirmed wall time after it | Chosen. |
+| Two stamps for each log position: uptime, and the first confirmed wall time after it | Chosen. [Boot clocks](measured-downtime.md) have since replaced the wall time. |
 
 ## Where a new device starts
 

@@ -40,7 +40,7 @@ I expected no existing test to depend on unsaved statements being left alone. `U
 
 I also took the sync's result for the whole problem. Testers then found three faults of one kind: work that only a tick does never happens in sessions
 under half a second (eviction, evidence from dependencies), or happens offline (saved lengths). Running the whole tick at a disconnect was not tried, because it also
-sends frames and recruits. The two local steps now run when the last link ends, and the sync saves the lengths. Pruning by retention still needs ticks.
+sends frames and recruits. The two local steps now run when the last link ends, and the sync saves the lengths. Pruning by retention followed [later](../bugs/retention/short-sync-never-prunes.md).
 
 ## Check
 

@@ -76,6 +76,7 @@ class Node:
         self.recorder = recorder
         self.contacts = CONTACTS
         self.udp_port = UDP_PORT
+        self.boot_clock_offset_s = 0
         self.environment = dict(os.environ)
         self.launcher = launcher
         self._output_directory = output_directory
@@ -117,6 +118,8 @@ class Node:
                 command += ["--follow", channel]
         if offline:
             command.append("--offline")
+        if self.boot_clock_offset_s:
+            command = ["unshare", "--time", f"--boottime={self.boot_clock_offset_s}", *command]
         self.update_state(running=True, paused=False, connected=not offline)
         with (self._output_directory / f"node-{self.index}.log").open("a") as log:
             print(f"--- start at {self.recorder.get_time()} s: {self.state}", file=log, flush=True)

@@ -280,6 +280,7 @@ class FeatureScenario:
         self._recorder.add_event("days_pass")
         for node in self._nodes:
             self._set_clock(node, day_count)
+            node.boot_clock_offset_s = day_count * DAY_S
         run_concurrently([node.restart_process for node in running_nodes])
         time.sleep(PRUNING_DELAY_S)
 

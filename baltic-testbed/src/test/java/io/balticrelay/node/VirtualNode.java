@@ -11,6 +11,7 @@ import io.balticrelay.protocol.message.Hash;
 import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.message.VerifiedRange;
 import io.balticrelay.protocol.messaging.Messaging;
+import io.balticrelay.protocol.port.BootTime;
 import io.balticrelay.protocol.port.Transport;
 import io.balticrelay.store.ChannelReader;
 import io.balticrelay.store.DiskStore;
@@ -104,6 +105,11 @@ public final class VirtualNode {
           @Override
           public long getWallTimeMillis() {
             return wallClockMillis.getAsLong();
+          }
+
+          @Override
+          public BootTime readBootTime() {
+            return process.readBootTime();
           }
 
           @Override

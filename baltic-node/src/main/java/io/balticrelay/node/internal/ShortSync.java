@@ -84,9 +84,10 @@ final class ShortSync {
     return !status.eagerPeers().isEmpty() || !status.lazyPeers().isEmpty();
   }
 
-  /** A handover takes several ticks, so a channel would exceed its limit for ever without this. */
+  /** A handover and a pruning take several ticks, so a disk would fill without this wait. */
   boolean isFinal(SyncResult result) {
     return result.isComplete()
+        && messaging.advancePruning()
         && (engine.scheduler.getTimeMillis() - startMillis >= HANDOVER_TIMEOUT_MILLIS
             || engine.followedChannels.getAll().entrySet().stream()
                 .noneMatch(channel -> isAwaitingHandover(channel.getKey(), channel.getValue())));

@@ -63,6 +63,11 @@ public final class StoredValue {
     }
   }
 
+  /** Returns whether the stored value is empty or absent. */
+  public boolean isEmpty() {
+    return storedBytes.length == 0;
+  }
+
   public void markDirty() {
     isDirty = true;
   }

@@ -101,6 +101,9 @@ public interface Messaging {
    */
   void saveLengths();
 
+  /** Starts a pruning by retention if one is due. Returns whether the connection may end. */
+  boolean advancePruning();
+
   /** Starts a new comparison with the peers, or returns null if {@code channel} is not open. */
   @Nullable RequestedComparison requestComparison(ChannelId channel);
 

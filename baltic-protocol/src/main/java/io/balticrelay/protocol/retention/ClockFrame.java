@@ -1,6 +1,7 @@
 package io.balticrelay.protocol.retention;
 
 import io.balticrelay.protocol.message.MessageHeader;
+import io.balticrelay.protocol.port.BootTime;
 import io.balticrelay.protocol.wire.Frame;
 import io.balticrelay.protocol.wire.FrameTypes;
 import io.balticrelay.protocol.wire.Lane;
@@ -9,13 +10,16 @@ import io.balticrelay.protocol.wire.WireWriter;
 import io.balticrelay.protocol.wire.schema.RetentionSchema;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A request for a neighbor's wall clock, or its answer.
+ * A request for a neighbor's clocks, or its answer.
  *
- * @param steps forward steps of that clock which the sender has observed
+ * @param steps forward steps of the wall clock which the sender has observed
+ * @param bootTime null in a request, and from release 0.2.0
  */
-public record ClockFrame(boolean isRequest, long wallTimeMillis, List<Step> steps)
+public record ClockFrame(
+    boolean isRequest, long wallTimeMillis, List<Step> steps, @Nullable BootTime bootTime)
     implements Frame {
   static final int MAX_STEP_COUNT = 64;
 
@@ -23,7 +27,7 @@ public record ClockFrame(boolean isRequest, long wallTimeMillis, List<Step> step
   public record Step(long sizeMillis, long endMillis) {}
 
   public ClockFrame(boolean isRequest, long wallTimeMillis) {
-    this(isRequest, wallTimeMillis, List.of());
+    this(isRequest, wallTimeMillis, List.of(), null);
   }
 
   public static ClockFrame readFrom(WireReader reader) {
@@ -37,7 +41,13 @@ public record ClockFrame(boolean isRequest, long wallTimeMillis, List<Step> step
               MessageHeader.clampTimestamp(step.getEndMillis())));
     }
     return new ClockFrame(
-        fields.getIsRequest(), MessageHeader.clampTimestamp(fields.getWallTimeMillis()), steps);
+        fields.getIsRequest(),
+        MessageHeader.clampTimestamp(fields.getWallTimeMillis()),
+        steps,
+        fields.hasBootTimeMillis()
+            ? new BootTime(
+                fields.getBootId(), MessageHeader.clampTimestamp(fields.getBootTimeMillis()))
+            : null);
   }
 
   @Override
@@ -61,6 +71,9 @@ public record ClockFrame(boolean isRequest, long wallTimeMillis, List<Step> step
           RetentionSchema.Clock.Step.newBuilder()
               .setSizeMillis(step.sizeMillis())
               .setEndMillis(step.endMillis()));
+    }
+    if (bootTime != null) {
+      fields.setBootId(bootTime.bootId()).setBootTimeMillis(bootTime.elapsedMillis());
     }
     writer.writeProto(fields.build());
   }

@@ -8,15 +8,14 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.stream.Collectors;
 
 /**
  * The forward steps of the wall clock that this device's processes have observed. For every past
  * moment it keeps the largest ones since, so that neither a restart nor many short suspensions hide
- * a step from a neighbor that was stopped during it.
+ * a step from a neighbor that was stopped during it. Only neighbors of release 0.2.0 use them.
  */
 final class ClockSteps {
-  /** With more, the suspensions of two neighbors would often have the same size by chance. */
+  /** The number of largest steps that such a neighbor compares. */
   private static final int COMPARED_COUNT = 4;
 
   /** Oldest first. */
@@ -28,18 +27,6 @@ final class ClockSteps {
     storedSteps = new StoredValue(context, "clock-steps", this::writeSteps);
     storedSteps.readEntries(
         reader -> steps.add(new Step(reader.readVarint(), reader.readVarint())));
-  }
-
-  /**
-   * Returns the sizes of the largest {@code steps} that have ended after {@code wallTimeMillis}.
-   */
-  static List<Long> selectSizes(List<Step> steps, long wallTimeMillis) {
-    return steps.stream()
-        .filter(step -> step.endMillis() > wallTimeMillis)
-        .map(Step::sizeMillis)
-        .sorted(Comparator.reverseOrder())
-        .limit(COMPARED_COUNT)
-        .collect(Collectors.toList());
   }
 
   List<Step> getSteps() {

@@ -4,69 +4,81 @@ import com.google.protobuf.ByteString;
 import io.balticrelay.protocol.channel.Link;
 import io.balticrelay.protocol.channel.NodeContext;
 import io.balticrelay.protocol.context.StoredValue;
+import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.MessageHeader;
+import io.balticrelay.protocol.port.BootTime;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Measures lower bounds on elapsed time, across restarts. Uptime always counts. <i>Confirmed
- * time</i> also covers the time for which no process ran: it follows the wall clock while the
- * neighbors' clocks agree with that, and follows the uptime across a step that a process observes.
+ * time</i> also covers downtime and suspensions, as far as monotonic clocks show them: the boot
+ * clock, or across a reboot those of the {@link ClockWitnesses}. The wall clock only limits both.
  *
- * <p>Within one <i>epoch</i>, the confirmed time has at most one origin on the wall clock. A clock
- * from a backup lacks the later epochs, and may count time that they have excluded.
+ * <p>Within one <i>epoch</i>, the confirmed time omits no time. A clock from a backup lacks the
+ * later epochs, and may count time that they have omitted.
  */
 final class HoldingClock {
   /** A reading from before this many epochs counts by its uptime only. */
   private static final int MAX_EPOCH_COUNT = 64;
 
-  /** The largest difference between two wall clocks that agree. */
-  private static final long TOLERANCE_MILLIS = 600_000;
+  /** Covers the drift between the clocks that measure the confirmed time. */
+  private static final long TOLERANCE_MILLIS = 1_200_000;
 
-  /** A smaller change of the wall clock against the monotonic clock is drift. */
+  /** A smaller change of the wall clock against a monotonic clock is drift. */
   private static final int MIN_STEP_MILLIS = 10_000;
 
-  static final int MIN_WITNESS_COUNT = 2;
-  private static final int MAX_WITNESS_COUNT = 5;
+  /** The uptime for which a process waits for witnesses of the time before it. */
+  private static final int WITNESS_TIMEOUT_MILLIS = 3_600_000;
 
   private final NodeContext context;
   private final StoredValue storedUptime;
   private final StoredValue storedConfirmation;
-  private long uptimeOffsetMillis;
-  private final Set<Link> queriedLinks = new HashSet<>();
 
-  /** Each answering neighbor's wall time, less this device's monotonic time. */
-  private final List<Long> witnessOffsetsMillis = new ArrayList<>();
-
-  /** The largest forward steps that each of them has observed since the previous process ran. */
-  private final List<List<Long>> witnessStepsMillis = new ArrayList<>();
-
-  /** The wall time at which the previous process last stored its uptime, if {@link #hasOrigin}. */
-  private final long previousWallTimeMillis;
+  /** Empty, unless an earlier release has run since the last write. That one counted steps. */
+  private final StoredValue legacyConfirmation;
 
   private final ClockSteps steps;
+  private final long startMillis;
+  private long uptimeOffsetMillis;
+
+  /** The confirmed time less the uptime. It never decreases. */
+  private long stoppedMillis = 1;
 
   /** The epochs, oldest first. Each is identified by the wall time of its start. */
   private final List<Long> epochs = new ArrayList<>();
 
-  /** The wall time less the monotonic time, at the last check. */
+  private Sample lastSample;
+
+  /** The wall time less the monotonic time, at the last check for a step. */
   private long wallOffsetMillis;
 
-  /** The confirmed time less the uptime, at the last confirmation. It never decreases. */
-  private long stoppedMillis = 1;
+  /** Those of the current epoch. An earlier one would also measure the time omitted since. */
+  private ClockWitnesses witnesses = new ClockWitnesses();
 
-  /** The wall time less the confirmed time. Valid only if {@link #hasOrigin}. */
-  private long originMillis;
+  /** Non-null while witnesses may still add time from before this process. */
+  private @Nullable Downtime unconfirmedDowntime;
 
-  /** False before the first confirmation, and from a step until the next one. */
-  private boolean hasOrigin;
+  private final Set<Link> queriedLinks = new HashSet<>();
+  private final Map<MemberId, BootTime> answers = new LinkedHashMap<>();
+  private long queryConfirmedMillis;
 
-  /** Whether {@link #stoppedMillis} includes the time before this process. */
-  private boolean isConfirmed;
+  /** The clocks at one moment. */
+  private record Sample(long confirmedMillis, long wallTimeMillis, BootTime bootTime) {
+    /** Returns the confirmed time that the wall clock shows at {@code laterWallTimeMillis}. */
+    long estimateConfirmedMillis(long laterWallTimeMillis) {
+      return confirmedMillis + laterWallTimeMillis - wallTimeMillis;
+    }
+  }
+
+  private record Downtime(Sample start, ClockWitnesses witnesses) {}
 
   /**
    * A moment, by both clocks.
@@ -80,7 +92,7 @@ final class HoldingClock {
       boolean isConfirmed = confirmedMillis > 0 && earlier.confirmedMillis > 0;
       return Math.max(
           uptimeMillis - earlier.uptimeMillis,
-          isConfirmed ? confirmedMillis - earlier.confirmedMillis - 2 * TOLERANCE_MILLIS : 0);
+          isConfirmed ? confirmedMillis - earlier.confirmedMillis - TOLERANCE_MILLIS : 0);
     }
 
     /**
@@ -109,34 +121,71 @@ final class HoldingClock {
 
   HoldingClock(NodeContext context) {
     this.context = context;
-    uptimeOffsetMillis = -context.getTimeMillis();
-    wallOffsetMillis = getWallTimeMillis() - context.getTimeMillis();
+    startMillis = context.getTimeMillis();
+    uptimeOffsetMillis = -startMillis;
+    wallOffsetMillis = getWallTimeMillis() - startMillis;
+    steps = new ClockSteps(context);
     storedUptime =
         new StoredValue(context, "uptime", writer -> writer.writeVarint(getUptimeMillis()));
     storedUptime.readEntries(reader -> uptimeOffsetMillis += reader.readVarint());
-    storedConfirmation = new StoredValue(context, "confirmed-time", this::writeConfirmation);
-    storedConfirmation.readEntries(this::readConfirmation);
+    lastSample = createSample(context.getScheduler().readBootTime());
+    storedConfirmation = new StoredValue(context, "measured-time", this::writeConfirmation);
+    legacyConfirmation = new StoredValue(context, "confirmed-time", writer -> {});
+    if (legacyConfirmation.isEmpty()) {
+      storedConfirmation.readEntries(this::readConfirmation);
+    }
+    Downtime downtime = new Downtime(lastSample, witnesses);
     if (epochs.isEmpty()) {
       startEpoch();
+    } else if (!countBootTime() && downtime.witnesses().hasQuorum()) {
+      unconfirmedDowntime = downtime;
     }
-    steps = new ClockSteps(context);
-    previousWallTimeMillis = originMillis + stoppedMillis + getUptimeMillis();
   }
 
   /** Returns whether the time before this process has been counted, or dismissed. */
   boolean isConfirmed() {
-    return isConfirmed;
+    return unconfirmedDowntime == null;
   }
 
-  /** Returns the number of neighbors of the last {@link #askNeighbors}. */
-  int countAskedNeighbors() {
-    return queriedLinks.size() + witnessOffsetsMillis.size();
-  }
-
-  /** Returns the current reading. It reads no disk and sends nothing. */
+  /** Returns the current reading. It writes and sends nothing. */
   Reading getReading() {
+    countSuspension();
     long uptimeMillis = getUptimeMillis();
-    return new Reading(uptimeMillis, isConfirmed ? uptimeMillis + stoppedMillis : 0);
+    return new Reading(uptimeMillis, isConfirmed() ? uptimeMillis + stoppedMillis : 0);
+  }
+
+  /** Must precede each reading, which a suspension before it would otherwise age. */
+  private void countSuspension() {
+    long expectedMillis = lastSample.estimateConfirmedMillis(getWallTimeMillis());
+    if (Math.abs(expectedMillis - getConfirmedMillis()) >= MIN_STEP_MILLIS) {
+      countBootTime();
+    }
+  }
+
+  /** Counts the time since {@link #lastSample}. Returns false if that may omit some. */
+  private boolean countBootTime() {
+    BootTime bootTime = context.getScheduler().readBootTime();
+    boolean isSameBoot = bootTime.bootId() == lastSample.bootTime().bootId();
+    long bootMillis =
+        isSameBoot ? bootTime.elapsedMillis() - lastSample.bootTime().elapsedMillis() : 0;
+    long wallMillis = getWallTimeMillis() - lastSample.wallTimeMillis();
+    boolean isComplete = isSameBoot && Math.abs(bootMillis - wallMillis) < MIN_STEP_MILLIS;
+    advanceTo(
+        lastSample.confirmedMillis()
+            + (isComplete ? bootMillis : Math.min(bootMillis, wallMillis)));
+    lastSample = createSample(bootTime);
+    if (!isComplete) {
+      startEpoch();
+    }
+    return isComplete;
+  }
+
+  private void advanceTo(long confirmedMillis) {
+    stoppedMillis = Math.max(stoppedMillis, confirmedMillis - getUptimeMillis());
+  }
+
+  private Sample createSample(BootTime bootTime) {
+    return new Sample(getConfirmedMillis(), getWallTimeMillis(), bootTime);
   }
 
   /**
@@ -157,22 +206,23 @@ final class HoldingClock {
     if (epochs.size() > MAX_EPOCH_COUNT) {
       epochs.remove(0);
     }
+    witnesses = new ClockWitnesses();
+    queriedLinks.clear();
+    answers.clear();
+    storedConfirmation.markDirty();
   }
 
   /** Returns the reading that a confirmation of the wall clock would give. It is no lower bound. */
   Reading estimateReading() {
-    long uptimeMillis = getUptimeMillis();
-    return isConfirmed || !hasOrigin
-        ? getReading()
-        : new Reading(
-            uptimeMillis,
-            Math.max(uptimeMillis + stoppedMillis, getWallTimeMillis() - originMillis));
+    Reading reading = getReading();
+    if (unconfirmedDowntime == null) {
+      return reading;
+    }
+    long wallMillis = unconfirmedDowntime.start().estimateConfirmedMillis(getWallTimeMillis());
+    return new Reading(reading.uptimeMillis(), Math.max(getConfirmedMillis(), wallMillis));
   }
 
-  /**
-   * Durably forgets the wall clock's origin if that clock has jumped, so that no later process
-   * counts the jump either. A suspension that stops the monotonic clock looks the same.
-   */
+  /** Records a jump of the wall clock, counts a suspension, and stores a new epoch. */
   void detectStep() {
     long stepMillis = getWallTimeMillis() - context.getTimeMillis() - wallOffsetMillis;
     wallOffsetMillis += stepMillis;
@@ -180,21 +230,21 @@ final class HoldingClock {
       steps.addStep(new ClockFrame.Step(stepMillis, getWallTimeMillis()));
     }
     steps.flush();
-    if (Math.abs(stepMillis) >= MIN_STEP_MILLIS && hasOrigin) {
-      hasOrigin = false;
-      startEpoch();
-      storedConfirmation.markDirty();
-    }
+    countSuspension();
     storedConfirmation.flush();
+    if (!legacyConfirmation.isEmpty() && storedConfirmation.tryWrite()) {
+      legacyConfirmation.tryWrite();
+    }
   }
 
   /** Asks some neighbors for their clocks, for the next {@link #confirmTime}. */
   void askNeighbors() {
+    countSuspension();
     queriedLinks.clear();
-    witnessOffsetsMillis.clear();
-    witnessStepsMillis.clear();
+    answers.clear();
+    queryConfirmedMillis = getConfirmedMillis();
     for (Link link : context.getLinks()) {
-      if (queriedLinks.size() < MAX_WITNESS_COUNT && !link.isLiveLaneFull()) {
+      if (queriedLinks.size() < ClockWitnesses.MAX_COUNT && !link.isLiveLaneFull()) {
         queriedLinks.add(link);
         link.sendFrame(new ClockFrame(true, 0));
       }
@@ -203,75 +253,51 @@ final class HoldingClock {
 
   void onClock(Link link, ClockFrame frame) {
     if (!frame.isRequest()) {
-      if (queriedLinks.remove(link)) {
-        witnessOffsetsMillis.add(frame.wallTimeMillis() - context.getTimeMillis());
-        witnessStepsMillis.add(ClockSteps.selectSizes(frame.steps(), previousWallTimeMillis));
+      if (frame.bootTime() != null && queriedLinks.remove(link)) {
+        answers.put(link.getId(), frame.bootTime());
       }
     } else if (!link.isLiveLaneFull()) {
       detectStep();
-      link.sendFrame(new ClockFrame(false, getWallTimeMillis(), steps.getSteps()));
+      link.sendFrame(
+          new ClockFrame(
+              false, getWallTimeMillis(), steps.getSteps(), context.getScheduler().readBootTime()));
     }
   }
 
-  /**
-   * Counts the time before this process, if the neighbors agree with the wall clock. Stores both.
-   */
+  /** Counts the time before this process as far as the answers show it, and stores the clock. */
   void confirmTime() {
-    detectStep();
+    boolean hasAskedQuorum = queriedLinks.size() + answers.size() >= ClockWitnesses.MIN_COUNT;
+    countBootTime();
+    long previousStoppedMillis = stoppedMillis;
+    Downtime downtime = unconfirmedDowntime;
+    if (downtime != null
+        && (hasAskedQuorum || context.getTimeMillis() - startMillis >= WITNESS_TIMEOUT_MILLIS)) {
+      unconfirmedDowntime = null;
+      advanceTo(
+          Math.min(
+              downtime.witnesses().findConfirmedMillis(answers),
+              downtime.start().estimateConfirmedMillis(getWallTimeMillis())));
+      lastSample = createSample(lastSample.bootTime());
+    }
+    if (isConfirmed()) {
+      long queryMillis = queryConfirmedMillis + stoppedMillis - previousStoppedMillis;
+      answers.forEach((member, time) -> witnesses.addWitness(member, time, queryMillis));
+    }
     queriedLinks.clear();
-    if (isWallClockWitnessed()) {
-      long wallLeadMillis = getWallTimeMillis() - getUptimeMillis();
-      if (!isConfirmed && hasOrigin && !isSharedStepWitnessed()) {
-        // A clock that has gone back would later add the same time again.
-        isConfirmed = wallLeadMillis - originMillis >= stoppedMillis - TOLERANCE_MILLIS;
-        stoppedMillis = Math.max(stoppedMillis, wallLeadMillis - originMillis);
-      } else if (!isConfirmed || !hasOrigin) {
-        isConfirmed = true;
-        startEpoch();
-      }
-      if (isConfirmed) {
-        hasOrigin = true;
-        originMillis = wallLeadMillis - stoppedMillis;
-        storedConfirmation.markDirty();
-      }
-    }
-    storedUptime.markDirty();
-    storedUptime.flush();
-    storedConfirmation.flush();
+    answers.clear();
+    storedUptime.tryWrite();
+    storedConfirmation.markDirty();
+    detectStep();
   }
 
-  /** Returns whether at least two neighbors, and most that answered, agree with the wall clock. */
-  private boolean isWallClockWitnessed() {
-    int agreeingCount = 0;
-    for (long offsetMillis : witnessOffsetsMillis) {
-      agreeingCount += Math.abs(offsetMillis - wallOffsetMillis) <= TOLERANCE_MILLIS ? 1 : 0;
-    }
-    return agreeingCount >= MIN_WITNESS_COUNT && 2 * agreeingCount > witnessOffsetsMillis.size();
-  }
-
-  /**
-   * Returns whether two neighbors have observed steps of one size, as after a change of their time
-   * server. Their agreement with this clock then proves nothing. Suspensions differ in size.
-   */
-  private boolean isSharedStepWitnessed() {
-    List<Long> otherStepsMillis = new ArrayList<>();
-    for (List<Long> stepsMillis : witnessStepsMillis) {
-      for (long stepMillis : stepsMillis) {
-        if (otherStepsMillis.stream()
-            .anyMatch(other -> Math.abs(other - stepMillis) < MIN_STEP_MILLIS)) {
-          return true;
-        }
-      }
-      otherStepsMillis.addAll(stepsMillis);
-    }
-    return false;
-  }
-
-  /** The values of earlier releases end before the epochs. */
   private void readConfirmation(WireReader reader) {
     stoppedMillis = reader.readVarint();
-    originMillis = reader.readLong();
-    hasOrigin = reader.readBoolean();
+    lastSample =
+        new Sample(
+            reader.readVarint(),
+            reader.readVarint(),
+            new BootTime(reader.readLong(), reader.readLong()));
+    witnesses = ClockWitnesses.readFrom(reader);
     while (reader.hasRemaining()) {
       epochs.add(reader.readLong());
     }
@@ -279,9 +305,16 @@ final class HoldingClock {
 
   private void writeConfirmation(WireWriter writer) {
     writer.writeVarint(stoppedMillis);
-    writer.writeLong(originMillis);
-    writer.writeBoolean(hasOrigin);
+    writer.writeVarint(lastSample.confirmedMillis());
+    writer.writeVarint(lastSample.wallTimeMillis());
+    writer.writeLong(lastSample.bootTime().bootId());
+    writer.writeLong(lastSample.bootTime().elapsedMillis());
+    witnesses.writeTo(writer);
     epochs.forEach(writer::writeLong);
+  }
+
+  private long getConfirmedMillis() {
+    return getUptimeMillis() + stoppedMillis;
   }
 
   private long getWallTimeMillis() {

@@ -6,9 +6,12 @@ import io.balticrelay.protocol.channel.NodeContext;
 import io.balticrelay.protocol.channel.PruningRun;
 import io.balticrelay.protocol.channel.Statement;
 import io.balticrelay.protocol.channel.StatementSet;
+import io.balticrelay.protocol.context.StoredValue;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.port.ChannelLog;
 import io.balticrelay.protocol.port.MessageStore;
+import io.balticrelay.protocol.port.StoreException;
+import io.balticrelay.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -38,11 +41,14 @@ public final class LogPruner {
   /** An offline process has no tick, and must notice a step of its clock and damage too. */
   private static final int CHECK_INTERVAL_MILLIS = 1_000;
 
-  /** The first delay before neighbors that have not confirmed the clock are asked again. */
-  private static final int MIN_CONFIRMATION_DELAY_MILLIS = 30_000;
-
   /** A peer that never ends its comparison delays a pruning by this many runs. */
   private static final int MAX_DEFERRAL_COUNT = 8;
+
+  /** A deletion prolongs a short connection at most once in this time. */
+  private static final int WAIT_INTERVAL_MILLIS = 86_400_000;
+
+  /** Covers a lookup of the policy and the deletion. */
+  private static final int WAIT_TIMEOUT_MILLIS = 15_000;
 
   private final NodeContext context;
   private final MessageStore store;
@@ -57,10 +63,13 @@ public final class LogPruner {
   /** The archives that the last run has opened. Closing one would cancel its pruning. */
   private final Set<ChannelId> openArchives = new LinkedHashSet<>();
 
+  private final StoredValue storedSchedule;
   private long lastRunWallTimeMillis;
+  private long lastWaitWallTimeMillis;
+  private long waitDeadlineMillis;
 
-  /** The time from the last run to the next, if the clock is unconfirmed and has witnesses. */
-  private long confirmationDelayMillis;
+  /** The openings of logs and the writes of holding times that have not completed. */
+  private int pendingOperationCount;
 
   /** What the pruner needs from the table of channels. */
   public interface Host {
@@ -91,7 +100,23 @@ public final class LogPruner {
     this.host = host;
     this.clock = new HoldingClock(context);
     this.policies = new PolicyLookup(context, host);
+    storedSchedule = new StoredValue(context, "pruning-schedule", this::writeSchedule);
+    storedSchedule.readEntries(
+        reader -> {
+          lastRunWallTimeMillis = reader.readLong();
+          lastWaitWallTimeMillis = reader.readLong();
+        });
     scheduleChecks();
+  }
+
+  private void writeSchedule(WireWriter writer) {
+    writer.writeLong(lastRunWallTimeMillis);
+    writer.writeLong(lastWaitWallTimeMillis);
+  }
+
+  private void storeSchedule() {
+    storedSchedule.markDirty();
+    storedSchedule.writeWithoutSync();
   }
 
   private void scheduleChecks() {
@@ -134,7 +159,10 @@ public final class LogPruner {
     }
   }
 
-  /** Called once a second while online. A step of the wall clock makes a run due, to confirm it. */
+  /**
+   * Called once a second while online. A jump of the wall clock, as in a suspension, makes a run
+   * due.
+   */
   public void runMaintenance() {
     clock.detectStep();
     policies.runMaintenance();
@@ -146,13 +174,10 @@ public final class LogPruner {
         }
       }
     }
-    if (!clock.isConfirmed()
-        && context.getLinks().size() >= HoldingClock.MIN_WITNESS_COUNT
-        && context.getTimeMillis() - lastRunMillis >= confirmationDelayMillis) {
+    if (!clock.isConfirmed() && context.getLinks().size() >= ClockWitnesses.MIN_COUNT) {
       requestRun();
     }
-    if (context.getTimeMillis() - lastRunMillis >= INTERVAL_MILLIS
-        || Math.abs(context.getWallTimeMillis() - lastRunWallTimeMillis) >= INTERVAL_MILLIS) {
+    if (isRunDue()) {
       requestRun();
     }
     if (remainingTickCount == 0) {
@@ -162,20 +187,52 @@ public final class LogPruner {
     if (remainingTickCount == ANSWER_TICK_COUNT) {
       clock.askNeighbors();
     } else if (remainingTickCount == 0) {
-      lastRunMillis = context.getTimeMillis();
-      lastRunWallTimeMillis = context.getWallTimeMillis();
-      boolean wasWitnessed = clock.countAskedNeighbors() >= HoldingClock.MIN_WITNESS_COUNT;
-      confirmationDelayMillis =
-          wasWitnessed
-              ? Math.min(
-                  INTERVAL_MILLIS,
-                  Math.max(MIN_CONFIRMATION_DELAY_MILLIS, 2 * confirmationDelayMillis))
-              : confirmationDelayMillis;
-      clock.confirmTime();
-      store.listLogs().forEach(channel -> context.tryStoreOperation(() -> pruneLog(channel)));
-      timesByChannel.keySet().removeIf(channel -> !host.isOpen(channel));
-      closeUnusedLogs();
-      context.getPruningListener().accept(new Run());
+      startRun();
+    }
+  }
+
+  private boolean isRunDue() {
+    return context.getTimeMillis() - lastRunMillis >= INTERVAL_MILLIS
+        || Math.abs(context.getWallTimeMillis() - lastRunWallTimeMillis) >= INTERVAL_MILLIS;
+  }
+
+  private void startRun() {
+    lastRunMillis = context.getTimeMillis();
+    lastRunWallTimeMillis = context.getWallTimeMillis();
+    storeSchedule();
+    clock.confirmTime();
+    store.listLogs().forEach(channel -> context.tryStoreOperation(() -> pruneLog(channel)));
+    timesByChannel.keySet().removeIf(channel -> !host.isOpen(channel));
+    closeUnusedLogs();
+    context.getPruningListener().accept(new Run());
+  }
+
+  /**
+   * Starts a due run at once, for a connection that is about to end. Returns false while that
+   * connection should continue: a deletion must first ask the members in reach for a later policy.
+   */
+  public boolean advancePruning() {
+    if (isRunDue()) {
+      startRun();
+    }
+    long nowMillis = context.getTimeMillis();
+    boolean isDeleting = policies.hasLookups() || hasPruningLog();
+    if (isDeleting
+        && Math.abs(context.getWallTimeMillis() - lastWaitWallTimeMillis) >= WAIT_INTERVAL_MILLIS) {
+      lastWaitWallTimeMillis = context.getWallTimeMillis();
+      waitDeadlineMillis = nowMillis + WAIT_TIMEOUT_MILLIS;
+      storeSchedule();
+    }
+    return (!isDeleting || nowMillis >= waitDeadlineMillis)
+        && (pendingOperationCount == 0 || nowMillis - lastRunMillis >= CLOSE_DELAY_MILLIS);
+  }
+
+  private boolean hasPruningLog() {
+    try {
+      return store.listOpenLogs().stream().anyMatch(channel -> store.openLog(channel).isPruning());
+    } catch (StoreException expected) {
+      // The store has reported it.
+      return false;
     }
   }
 
@@ -246,19 +303,22 @@ public final class LogPruner {
 
   /** Opens the log, if it is archived, for as long as {@code action} and its pruning need it. */
   private void useLog(ChannelId channel, Consumer<HoldingTimes> action) {
+    pendingOperationCount++;
     store.prepareLog(
         channel,
-        () ->
-            context.tryStoreOperation(
-                () -> {
-                  HoldingTimes times = getHoldingTimes(channel);
-                  if (!host.isOpen(channel)) {
-                    openArchives.add(channel);
-                    timesByChannel.remove(channel);
-                    lastRunMillis = context.getTimeMillis();
-                  }
-                  action.accept(times);
-                }));
+        () -> {
+          pendingOperationCount--;
+          context.tryStoreOperation(
+              () -> {
+                HoldingTimes times = getHoldingTimes(channel);
+                if (!host.isOpen(channel)) {
+                  openArchives.add(channel);
+                  timesByChannel.remove(channel);
+                  lastRunMillis = context.getTimeMillis();
+                }
+                action.accept(times);
+              });
+        });
   }
 
   /** Leaves the channel to the next run while a peer may have a newer policy. */
@@ -317,9 +377,11 @@ public final class LogPruner {
 
   private void writeHoldingTimes(ChannelId channel, HoldingTimes times) {
     Runnable write = times.prepareWrite();
+    pendingOperationCount++;
     store.syncWrites(
         channel,
         failure -> {
+          pendingOperationCount--;
           if (failure == null) {
             context.tryStoreOperation(write);
             context.requestSync();

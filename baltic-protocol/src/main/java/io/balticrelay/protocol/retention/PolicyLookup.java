@@ -138,9 +138,13 @@ final class PolicyLookup {
         && (!host.isCarried(channel) || context.getOverlay().isSettled(channel));
   }
 
+  boolean hasLookups() {
+    return !runningLookups.isEmpty() || !queuedLookups.isEmpty();
+  }
+
   /** Called once a second while online. */
   void runMaintenance() {
-    if (runningLookups.isEmpty() && queuedLookups.isEmpty()) {
+    if (!hasLookups()) {
       return;
     }
     if (runningLookups.isEmpty()

@@ -17,6 +17,7 @@ final class FakeFleet {
   final VirtualScheduler scheduler = new VirtualScheduler();
   final Random random;
   long wallClockOffsetMillis;
+  long bootClockOffsetMillis;
   final List<FakeDevice> devices = new ArrayList<>();
   private long nextPostId = 1;
   private int nextAuthorIndex = 1_000_000;
@@ -119,6 +120,12 @@ final class FakeFleet {
 
   long sumCounter(String name) {
     return devices.stream().mapToLong(device -> device.getCounter(name)).sum();
+  }
+
+  /** Advances the wall and boot clocks of all devices, but not the clocks of their processes. */
+  void addDowntime(long millis) {
+    wallClockOffsetMillis += millis;
+    bootClockOffsetMillis += millis;
   }
 
   void advanceTime(long millis) {

@@ -46,7 +46,8 @@ class PruningScheduleTest extends RetentionFleet {
 
   @Test
   void prunesSoonAfterLateFirstLink() {
-    fleet.wallClockOffsetMillis += 10 * DAY_MILLIS;
+    fleet.addDowntime(10 * DAY_MILLIS);
+    author.bootId++;
     laptops.forEach(FakeDevice::restartProcess);
     laptops.forEach(laptop -> laptop.service.followChannel(CHANNEL));
     fleet.advanceTime(100_000);

@@ -3,8 +3,7 @@ package io.balticrelay.protocol.messaging;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.balticrelay.protocol.port.StateStore;
-import io.balticrelay.protocol.wire.WireReader;
-import java.nio.ByteBuffer;
+import io.balticrelay.protocol.wire.WireWriter;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -83,16 +82,19 @@ class RestoredClockTest extends RetentionFleet {
     byte[] holdingTimes = state.readValue("holding-times");
     state.writeValue(
         "holding-times", Arrays.copyOf(holdingTimes, holdingTimes.length - Long.BYTES));
-    byte[] confirmation = holder.store.states.get("confirmed-time");
-    WireReader reader = new WireReader(ByteBuffer.wrap(confirmation));
-    reader.readVarint();
-    reader.readLong();
-    reader.readBoolean();
-    holder.store.states.put("confirmed-time", Arrays.copyOf(confirmation, reader.getPosition()));
+    holder.store.states.remove("measured-time");
+    holder.store.states.put(
+        "confirmed-time",
+        WireWriter.encodeValue(
+            writer -> {
+              writer.writeVarint(1);
+              writer.writeLong(0);
+              writer.writeBoolean(true);
+            }));
   }
 
   private void skipDowntime(int dayCount) {
-    fleet.wallClockOffsetMillis += dayCount * DAY_MILLIS;
+    fleet.addDowntime(dayCount * DAY_MILLIS);
     restartDevices(laptops);
   }
 

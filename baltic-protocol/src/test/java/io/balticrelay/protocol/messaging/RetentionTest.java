@@ -129,7 +129,7 @@ class RetentionTest extends RetentionFleet {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void countsStoppedTimeUnlessNeighborsHaveStepsOfOneSize(boolean isSharedStep) {
+  void countsStoppedTimeButNoSharedStep(boolean isSharedStep) {
     setRetention(1, 7);
     postMessages(3);
     author.disconnect();
@@ -143,6 +143,7 @@ class RetentionTest extends RetentionFleet {
     fleet.advanceTime(2_000);
 
     author.wallClockOffsetMillis = 10 * DAY_MILLIS;
+    author.bootClockOffsetMillis = isSharedStep ? 0 : 10 * DAY_MILLIS;
     author.restartProcess();
     author.service.followChannel(CHANNEL);
     fleet.linkToAll(author, laptops);
@@ -170,10 +171,12 @@ class RetentionTest extends RetentionFleet {
   void countsNoTimeTwiceWhenClocksGoBackWhileStopped() {
     restartAll(500 * DAY_MILLIS);
     setRetention(1, 30);
-    restartAll(-400 * DAY_MILLIS);
+    fleet.wallClockOffsetMillis -= 400 * DAY_MILLIS;
+    restartAll(0);
     postMessages(3);
 
-    restartAll(400 * DAY_MILLIS);
+    fleet.wallClockOffsetMillis += 400 * DAY_MILLIS;
+    restartAll(0);
 
     assertThat(laptops).allMatch(laptop -> laptop.getLog().getMessageCount() == 3);
   }
@@ -217,9 +220,11 @@ class RetentionTest extends RetentionFleet {
     }
   }
 
-  /** Restarts the laptops, whose wall clocks advance by {@code stoppedMillis} in between. */
+  /**
+   * Restarts the laptops, whose wall and boot clocks advance by {@code stoppedMillis} in between.
+   */
   private void restartAll(long stoppedMillis) {
-    fleet.wallClockOffsetMillis += stoppedMillis;
+    fleet.addDowntime(stoppedMillis);
     laptops.forEach(FakeDevice::restartProcess);
     laptops.forEach(laptop -> laptop.service.followChannel(CHANNEL));
     laptops.forEach(laptop -> fleet.linkToAll(laptop, laptops));

@@ -73,6 +73,7 @@ final class Device {
   private final Map<ModelChannel, Following> followings = new HashMap<>();
   private UnsyncedWrites unsyncedWrites;
   private ModelStore backup;
+  private long bootWallTimeMillis = VirtualProcess.EPOCH_MILLIS;
   private VirtualProcess process;
   private VirtualNode virtualNode;
 
@@ -143,6 +144,7 @@ final class Device {
   void startProcess(boolean isOffline) {
     world.traceStep("%s (%s) starts%s", this, id, isOffline ? " offline" : "");
     process = new VirtualProcess(loop, world.random.nextInt(1_000_000));
+    process.setBootWallTime(bootWallTimeMillis);
     isDisconnected = isOffline;
     knownRevocations.clear();
     NodeBuilder builder =
@@ -237,6 +239,7 @@ final class Device {
     }
     world.traceStep("%s loses power", this);
     unsyncedWrites.losePower(world.random);
+    bootWallTimeMillis = world.getTimeMillis();
   }
 
   void setWriteFault(UnsyncedWrites.WriteFault fault) {

@@ -68,6 +68,10 @@ final class Operations {
     addOperation(Feature.RETRIES, 4, this::retryPost);
     addOperation(Feature.WRONG_CLOCKS, 2, this::stepClock);
     addOperation(Feature.SHARED_CLOCK_ERROR, 1, device -> stepAllClocks());
+    if (world.features.contains(Feature.SHORT_PROCESSES)) {
+      RetentionClockSteps clockSteps = new RetentionClockSteps(world, this::drawClockError);
+      addOperation(Feature.SHARED_CLOCK_ERROR, 2, device -> clockSteps.stepClocksDuringRestart());
+    }
     addOperation(Feature.APPOINTMENTS, 2, this::appointAdministrator);
     AdministratorFaults administratorFaults = new AdministratorFaults(world, this, appointments);
     addOperation(Feature.ADMINISTRATOR_FAULTS, 2, administratorFaults::restoreAdministrator);

@@ -1,5 +1,6 @@
 package io.balticrelay.node.internal.execution;
 
+import io.balticrelay.protocol.port.BootTime;
 import io.balticrelay.protocol.port.Scheduler;
 import io.netty.channel.EventLoop;
 import java.util.concurrent.Executor;
@@ -28,6 +29,11 @@ public final class EventLoopScheduler implements Scheduler, Executor {
   @Override
   public long getWallTimeMillis() {
     return environment.getWallTimeMillis();
+  }
+
+  @Override
+  public BootTime readBootTime() {
+    return environment.readBootTime();
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.balticrelay.node.internal.execution;
 
 import io.balticrelay.node.NodeRuntime;
 import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.port.BootTime;
 import io.balticrelay.protocol.port.Transport;
 import io.balticrelay.store.DiskStore;
 import io.balticrelay.store.MigrationListener;
@@ -13,13 +14,17 @@ import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The wall clock, randomness, disk and network of a node. The random histories of docs/testing.md
+ * The clocks, randomness, disk and network of a node. The random histories of docs/testing.md
  * override these methods to run whole nodes in virtual time, so the node must have no other source
  * of them, and no thread beside those of its {@link NodeRuntime}.
  */
 public class NodeEnvironment {
   public long getWallTimeMillis() {
     return System.currentTimeMillis();
+  }
+
+  public BootTime readBootTime() {
+    return BootClock.readBootTime();
   }
 
   public Random createRandom() {

@@ -1,5 +1,6 @@
 package io.balticrelay.testbed.simulator.engine;
 
+import io.balticrelay.protocol.port.BootTime;
 import io.balticrelay.protocol.port.Scheduler;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,6 +24,7 @@ public final class VirtualProcess implements Scheduler {
   private long clockOriginMicros;
   private long lastEventMicros = -1;
   private long wakeUpCount;
+  private long bootWallTimeMillis;
 
   /** Creates a process whose monotonic clock now shows {@code initialTimeMillis}. */
   public VirtualProcess(EventLoop loop, long initialTimeMillis) {
@@ -33,6 +35,16 @@ public final class VirtualProcess implements Scheduler {
   @Override
   public long getWallTimeMillis() {
     return EPOCH_MILLIS + Math.floorDiv(getVirtualTimeMicros(), 1000);
+  }
+
+  /** Sets the wall time of the machine's boot, which is also that boot's id. */
+  public void setBootWallTime(long bootWallTimeMillis) {
+    this.bootWallTimeMillis = bootWallTimeMillis;
+  }
+
+  @Override
+  public BootTime readBootTime() {
+    return new BootTime(bootWallTimeMillis, getWallTimeMillis() - bootWallTimeMillis);
   }
 
   @Override
