@@ -1,10 +1,7 @@
-# A reappointment revived a removal
+# A reappointment removed a readmitted member (fixed)
 
-Found by the private channels' tester, a model (`access/reappointment_revives_removal`).
-
-**Symptom.** A replaced administrator removed a member, and its successor readmitted it. When the first was appointed again, the member was removed.
-
-**Cause and fix.** [Merging earlier changes](appointment-drops-saved-posts.md) ranked each by its signer's latest term. A change now
-names its own term: [journal/bugs/private/reappointment-revives-changes.md](reappointment-revives-changes.md).
-
-**Test.** `RosterChangeTest#reappointmentRevivesNoRemovalThatTheSuccessorHasEnded`.
+- **Found by:** A tester (a model), with `operator/reappointment_removes_member`.
+- **Showed as:** `set-administrator` listed the member as kept, and every roster dropped it. Release 0.2.0 kept it.
+- **Cause:** A reappointment replaces the administrator's first appointment, so its old removals were raised to the new term, which follows the readmission.
+- **Fix:** A removal is raised only to a term that its version exceeds.
+- **Test:** `CopiedReadmissionTest`.

@@ -155,6 +155,26 @@ class NotifyIT {
   }
 
   @Test
+  void keepsItsPositionWhenThePasswordChanges() throws Exception {
+    try (ProcessFleet fleet = new ProcessFleet(directory);
+        WebhookServer webhook = new WebhookServer()) {
+      ProcessFleet.Node contact = fleet.startCrew();
+      ProcessFleet.Node laptop = fleet.startFollower("laptop", contact);
+      fleet.runSuccessfully(
+          createOnceCommand(ProcessFleet.CHANNEL, webhook.getUrl().replace("//", "//push:old@")));
+      postText(contact, "new");
+      laptop.client().awaitMessages(ProcessFleet.CHANNEL, 1);
+
+      fleet.runSuccessfully(
+          createOnceCommand(ProcessFleet.CHANNEL, webhook.getUrl().replace("//", "//push:new@")));
+
+      assertThat(webhook.authorization)
+          .endsWith(
+              Base64.getEncoder().encodeToString("push:new".getBytes(StandardCharsets.UTF_8)));
+    }
+  }
+
+  @Test
   void acceptsAHostNameWithAnUnderscore() throws Exception {
     try (ProcessFleet fleet = new ProcessFleet(directory)) {
       startOfflineNode(fleet);

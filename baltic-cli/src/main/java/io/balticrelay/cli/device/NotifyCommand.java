@@ -73,7 +73,9 @@ public final class NotifyCommand implements Callable<Integer> {
     // Fails unless the node runs and follows the channel.
     ApiClient.forDataDirectory(data.directory)
         .sendRequest("GET", ApiClient.getChannelPath(channel) + "/floor");
-    if (Files.notExists(getPositionFile())) {
+    if (Files.notExists(getPositionFile()) && Files.exists(getPositionFile(webhook))) {
+      storePosition(Files.readString(getPositionFile(webhook))); // Release 0.2.0 has stored this.
+    } else if (Files.notExists(getPositionFile())) {
       storePosition(ApiClient.formatParameter("cursor", findEndCursor()));
     }
     position = Files.readString(getPositionFile());
@@ -201,9 +203,13 @@ public final class NotifyCommand implements Callable<Integer> {
     DurableFiles.replaceFile(getPositionFile(), newPosition.getBytes(StandardCharsets.UTF_8));
   }
 
-  /** It outlasts the store, so that the loss of that is reported as a gap. */
+  /** It outlasts the store, so that the loss of that is reported as a gap, and the password. */
   private Path getPositionFile() {
-    UUID key = UUID.nameUUIDFromBytes((channel + "\n" + webhook).getBytes(StandardCharsets.UTF_8));
+    return getPositionFile(webhook.replaceFirst("^([^/]*//[^/:@]*):[^/]*@", "$1@"));
+  }
+
+  private Path getPositionFile(String url) {
+    UUID key = UUID.nameUUIDFromBytes((channel + "\n" + url).getBytes(StandardCharsets.UTF_8));
     return DeviceIdentity.getDirectory(data.directory).resolve("notify-" + key);
   }
 }

@@ -76,11 +76,12 @@ final class SetRetentionCommand implements Callable<Integer> {
     String policy = RetentionPolicies.signPolicy(authority, name, dayCount, version, knownPolicies);
     if (client != null) {
       client.postText(path + "/retention", policy);
-      submission.requireConfirmation(client, path + "/retention", "policy");
       // A holder may have any earlier policy. An equal one may be an extension that is not saved.
       if (dayCount == 0
           || knownPolicies.values().stream().anyMatch(days -> days > 0 && days <= dayCount)) {
         requireSaved(client, path);
+      } else {
+        submission.requireConfirmation(client, path + "/retention", "policy");
       }
     } else {
       System.err.println(

@@ -1,6 +1,5 @@
 package io.balticrelay.cli.http;
 
-import io.balticrelay.node.BalticNode;
 import io.balticrelay.node.History;
 import io.balticrelay.node.HistoryQuery;
 import io.balticrelay.node.Message;
@@ -10,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one page of history in parts. The page does not depend on the sizes of the parts. */
@@ -17,8 +17,7 @@ final class HistoryPageReader {
   /** Limits the message count of a part with small payloads. */
   private static final int MESSAGE_OVERHEAD_BYTES = 512;
 
-  private final BalticNode node;
-  private final String channel;
+  private final Function<HistoryQuery, CompletableFuture<History>> source;
   private final HistoryQuery query;
   private final int limit;
   private int messageCount;
@@ -26,9 +25,9 @@ final class HistoryPageReader {
   private @Nullable String next;
   private boolean isComplete = true;
 
-  HistoryPageReader(BalticNode node, String channel, HistoryQuery query, int limit) {
-    this.node = node;
-    this.channel = channel;
+  HistoryPageReader(
+      Function<HistoryQuery, CompletableFuture<History>> source, HistoryQuery query, int limit) {
+    this.source = source;
     this.query = query;
     this.limit = limit;
   }
@@ -39,7 +38,7 @@ final class HistoryPageReader {
             .withLimit(
                 Math.min(limit - messageCount, Math.max(1, maxBytes / MESSAGE_OVERHEAD_BYTES)))
             .withMaxPayloadBytes(Math.min(maxBytes, remainingBytes));
-    return node.readHistory(channel, partQuery).thenApply(this::encodePart);
+    return source.apply(partQuery).thenApply(this::encodePart);
   }
 
   /** The messages are the lines of a stream, without their line feeds. */
@@ -58,7 +57,8 @@ final class HistoryPageReader {
       next = history.next();
       isComplete &= history.isComplete();
     }
-    boolean isLast = isFull || next == null || messageCount == limit;
+    // An empty part came from a peer and was unreadable, and so may be the whole channel.
+    boolean isLast = isFull || next == null || messageCount == limit || messages.isEmpty();
     if (isLast) {
       String fields = Json.encodeValue(Json.createObject("next", next, "complete", isComplete));
       content.writeCharSequence("]," + fields.substring(1) + "\n", StandardCharsets.UTF_8);

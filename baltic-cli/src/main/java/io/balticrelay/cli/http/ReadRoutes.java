@@ -138,6 +138,8 @@ final class ReadRoutes {
       query = query.withPreview();
     }
     PageResponse.sendPage(
-        exchange, budget, new HistoryPageReader(node, channel, query, limit)::readPart);
+        exchange,
+        budget,
+        new HistoryPageReader(part -> node.readHistory(channel, part), query, limit)::readPart);
   }
 }

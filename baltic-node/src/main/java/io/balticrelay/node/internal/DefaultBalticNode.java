@@ -329,7 +329,12 @@ public final class DefaultBalticNode extends BalticNode {
     return futures.publishResult(
         engine
             .calls
-            .runCall(membership::connect)
+            .runCall(
+                () -> {
+                  // A sync may end before the first tick.
+                  messaging.closeUnfollowedChannels();
+                  membership.connect();
+                })
             .thenCompose(
                 connected ->
                     ConditionPoller.pollState(
@@ -528,7 +533,7 @@ public final class DefaultBalticNode extends BalticNode {
             promise -> {
               engine.followedChannels.checkFollowed(name);
               SpreadConfirmations.confirmStatements(
-                  messaging, id, engine.scheduler, promise::setResult);
+                  membership, messaging, id, engine.scheduler, promise::setResult);
             }));
   }
 

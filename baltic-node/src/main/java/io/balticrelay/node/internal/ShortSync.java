@@ -1,6 +1,8 @@
 package io.balticrelay.node.internal;
 
 import io.balticrelay.node.BalticNode.SyncResult;
+import io.balticrelay.node.ChannelAccess;
+import io.balticrelay.protocol.channel.FetchPriority;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.membership.Membership;
 import io.balticrelay.protocol.messaging.Messaging;
@@ -19,11 +21,17 @@ final class ShortSync {
   /** The longest wait for the handover that must precede a channel's first eviction. */
   private static final int HANDOVER_TIMEOUT_MILLIS = 10_000;
 
+  /** The longest wait for a peer that may have the key of an on-demand channel. */
+  private static final int KEY_TIMEOUT_MILLIS = 5_000;
+
   private final NodeEngine engine;
   private final Messaging messaging;
   private final Future<?> channelChange;
   private final long startMillis;
   private final Map<ChannelId, RequestedComparison> comparisons = new HashMap<>();
+
+  /** For the on-demand channels without a key, whether a peer has sent its statements. */
+  private final Map<ChannelId, Boolean> keyLookups = new HashMap<>();
 
   /** Takes the last {@code channelChange}, a follow or an unfollow, that preceded the call. */
   ShortSync(NodeEngine engine, Future<?> channelChange) {
@@ -40,7 +48,11 @@ final class ShortSync {
             && engine.protocol.getMembership().getState() == Membership.State.CONNECTED;
     long missingCount = 0;
     for (Map.Entry<String, ChannelId> channel : engine.followedChannels.getAll().entrySet()) {
-      if (engine.followedChannels.getPriority(channel.getKey()).isFetched()) {
+
+      if (engine.followedChannels.getConfiguredPriority(channel.getKey())
+          == FetchPriority.ON_DEMAND) {
+        isCaughtUp &= !isAwaitingKey(channel.getKey(), channel.getValue());
+      } else if (engine.followedChannels.getPriority(channel.getKey()).isFetched()) {
         Messaging.ChannelStatus status = messaging.getChannelStatus(channel.getValue());
         RequestedComparison comparison =
             comparisons.computeIfAbsent(channel.getValue(), messaging::requestComparison);
@@ -66,6 +78,24 @@ final class ShortSync {
         unsavedCount);
   }
 
+  /** Without its key, each page of a private on-demand channel would be empty. */
+  private boolean isAwaitingKey(String name, ChannelId channel) {
+    if (engine.privateChannels.hasDelayedGrant(name)) {
+      return true;
+    }
+    ChannelAccess access = engine.privateChannels.getAccess(name);
+    if (access == ChannelAccess.READABLE
+        || engine.scheduler.getTimeMillis() - startMillis >= KEY_TIMEOUT_MILLIS) {
+      return false;
+    }
+    if (!keyLookups.containsKey(channel)
+        && messaging.confirmStatements(channel, () -> keyLookups.put(channel, true))) {
+      keyLookups.putIfAbsent(channel, false);
+    }
+    // The first peer may lack the statements that a further one has.
+    return access == ChannelAccess.NO_ROSTER || !keyLookups.getOrDefault(channel, false);
+  }
+
   /** Includes the channels whose grants are yet to be signed. */
   private int countChannelsWithUnsavedStatements() {
     Set<ChannelId> unsignedChannels = engine.privateChannels.findChannelsWithUnsignedGrants();
@@ -84,10 +114,11 @@ final class ShortSync {
     return !status.eagerPeers().isEmpty() || !status.lazyPeers().isEmpty();
   }
 
-  /** A handover and a pruning take several ticks, so a disk would fill without this wait. */
+  /** A handover, a pruning and a release take ticks, which a short sync would never have. */
   boolean isFinal(SyncResult result) {
     return result.isComplete()
         && messaging.advancePruning()
+        && !messaging.hasDueRelease()
         && (engine.scheduler.getTimeMillis() - startMillis >= HANDOVER_TIMEOUT_MILLIS
             || engine.followedChannels.getAll().entrySet().stream()
                 .noneMatch(channel -> isAwaitingHandover(channel.getKey(), channel.getValue())));

@@ -35,8 +35,31 @@ final class SpreadConfirmations {
 
   /** The first call of {@code onResult} counts. */
   static void confirmStatements(
-      Messaging messaging, ChannelId channel, Scheduler scheduler, Consumer<Boolean> onResult) {
-    boolean hasPeer = messaging.confirmStatements(channel, () -> onResult.accept(true));
-    scheduler.schedule(hasPeer ? TIMEOUT_MILLIS : 0, () -> onResult.accept(false));
+      Membership membership,
+      Messaging messaging,
+      ChannelId channel,
+      Scheduler scheduler,
+      Consumer<Boolean> onResult) {
+    pollPeers(membership, messaging, channel, scheduler, scheduler.getTimeMillis(), onResult);
+  }
+
+  /** A sole follower has a peer once it has recruited one for the unsaved statement. */
+  private static void pollPeers(
+      Membership membership,
+      Messaging messaging,
+      ChannelId channel,
+      Scheduler scheduler,
+      long startMillis,
+      Consumer<Boolean> onResult) {
+    if (messaging.confirmStatements(channel, () -> onResult.accept(true))) {
+      scheduler.schedule(TIMEOUT_MILLIS, () -> onResult.accept(false));
+    } else if (membership.getState() != Membership.State.CONNECTED
+        || scheduler.getTimeMillis() - startMillis >= TIMEOUT_MILLIS) {
+      onResult.accept(false);
+    } else {
+      scheduler.schedule(
+          POLL_INTERVAL_MILLIS,
+          () -> pollPeers(membership, messaging, channel, scheduler, startMillis, onResult));
+    }
   }
 }

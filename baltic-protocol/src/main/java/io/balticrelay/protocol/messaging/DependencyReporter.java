@@ -89,6 +89,7 @@ final class DependencyReporter {
   /** Takes a {@code range} that has been appended to {@code source}. */
   void reportRange(Channel source, MessageRange range, boolean isBacklog) {
     aliasesBySource.remove(source.getId());
+    requireScans(range.author());
     if (sessions.size() > 1) {
       boolean isAboveFloor =
           source.getLog().getFloors(range.author()).stream()
@@ -101,6 +102,7 @@ final class DependencyReporter {
   /** Takes a {@code statement} that has been added to {@code source}. */
   void reportStatement(Channel source, Statement statement) {
     aliasesBySource.remove(source.getId());
+    requireScans(statement.getSignerId());
     reportStatement(source.getId(), statement, !source.isCaughtUp(), id -> true);
   }
 
@@ -113,6 +115,15 @@ final class DependencyReporter {
     Report report = new Report(source, author, isBacklog, isTarget);
     report.addLengths(SavedLengths.decodeStatement(statement, context.getPrivacyPolicy()));
     return report.hasReported();
+  }
+
+  /** A short sync may end before the first tick, and its data can name any channel. */
+  private void requireScans(@Nullable MemberId author) {
+    if (!isScanRequired && author != null && !author.equals(context.getSelf())) {
+      isScanRequired = true;
+      storedValue.markDirty();
+      storedValue.flush();
+    }
   }
 
   void onFollowed(ChannelId channel) {
@@ -261,6 +272,7 @@ final class DependencyReporter {
     scannedChannels.addAll(scanningChannels);
     scanningChannels.clear();
     storedValue.markDirty();
+    storedValue.flush();
     isScanRunning = false;
     scanTimer.scheduleWithin(0);
   }

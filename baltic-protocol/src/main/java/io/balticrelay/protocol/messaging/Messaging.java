@@ -104,6 +104,12 @@ public interface Messaging {
   /** Starts a pruning by retention if one is due. Returns whether the connection may end. */
   boolean advancePruning();
 
+  /** Returns whether only more time online keeps this device from releasing a lost own post. */
+  boolean hasDueRelease();
+
+  /** Closes the unfollowed channels that have nothing left to save, ahead of the next tick. */
+  void closeUnfollowedChannels();
+
   /** Starts a new comparison with the peers, or returns null if {@code channel} is not open. */
   @Nullable RequestedComparison requestComparison(ChannelId channel);
 

@@ -41,7 +41,11 @@ final class DependencyAuditor {
 
   private final NodeContext context;
   private final MemberId self;
-  private final Map<ChannelId, Integer> completeTickCounts = new HashMap<>();
+
+  /** Stored, since a phone may never be online for that long at once. */
+  private final Map<ChannelId, Long> completeTickCounts = new TreeMap<>();
+
+  private final StoredValue storedTickCounts;
   private final StoredValue storedValue;
 
   /** Dependencies that have not been found in their channel's log, by tag. */
@@ -106,6 +110,7 @@ final class DependencyAuditor {
     this.self = context.getSelf();
     this.storedValue = new StoredValue(context, "unresolved-dependencies", this::writeTo);
     storedValue.readEntries(this::readChannel);
+    this.storedTickCounts = loadLengths(context, "release-ticks", completeTickCounts);
     this.storedRevealedLengths = loadLengths(context, "revealed-lengths", revealedLengths);
     this.storedForgottenLengths = loadLengths(context, "forgotten-lengths", forgottenLengths);
   }
@@ -185,7 +190,7 @@ final class DependencyAuditor {
         Channel named = channelsByAlias.get(dependency.channel());
         if (named == null || !isStoredOrPruned(named, dependency)) {
           addDependency(dependency);
-          completeTickCounts.remove(dependency.channel());
+          resetTickCount(dependency.channel());
         }
       }
       Map<ChannelId, Long> savedLengths = HeaderExtension.getSavedLengths(post.header());
@@ -308,15 +313,17 @@ final class DependencyAuditor {
     writer
         .getReleases()
         .setOwnReleasePending(
-            dependencies != null && (!context.isRetiring() || isReleaseDue(writer, dependencies)));
+            dependencies != null && (!context.isRetiring() || isReleaseDue(writer)));
     if (dependencies == null || !writer.isFeedComplete()) {
       return;
     }
-    int tickCount = completeTickCounts.merge(getAlias(channel.getId()), 1, Integer::sum);
-    if (!dependencies.isEmpty() && tickCount % RELEASE_TICK_COUNT != 0) {
-      return;
+    if (!dependencies.isEmpty()) {
+      storedTickCounts.markDirty();
+      if (completeTickCounts.merge(getAlias(channel.getId()), 1L, Long::sum) < RELEASE_TICK_COUNT) {
+        return;
+      }
     }
-    completeTickCounts.remove(getAlias(channel.getId()));
+    resetTickCount(getAlias(channel.getId()));
     Releases releases = writer.getReleases();
     dependencies
         .values()
@@ -365,9 +372,17 @@ final class DependencyAuditor {
         .add(dependency);
   }
 
-  /** Returns whether only the wait for holders keeps one of {@code entries} from its release. */
-  private boolean isReleaseDue(FeedWriter writer, Map<Integer, Entry> entries) {
-    return writer.isFeedComplete()
+  private void resetTickCount(ChannelId alias) {
+    if (completeTickCounts.remove(alias) != null) {
+      storedTickCounts.markDirty();
+    }
+  }
+
+  /** Returns whether only the wait for holders keeps a dependency from its release. */
+  boolean isReleaseDue(FeedWriter writer) {
+    Map<Integer, Entry> entries = unresolved.get(getAlias(writer.getChannel().getId()));
+    return entries != null
+        && writer.isFeedComplete()
         && !lacksSavedPosts(writer.getChannel())
         && entries.values().stream()
             .map(Entry::dependency)
@@ -417,6 +432,7 @@ final class DependencyAuditor {
     hasUnwrittenEntry = false;
     limitDependencies();
     storedValue.flush();
+    storedTickCounts.flush();
     storedRevealedLengths.flush();
     storedForgottenLengths.flush();
   }

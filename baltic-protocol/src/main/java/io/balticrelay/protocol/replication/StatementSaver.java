@@ -9,6 +9,7 @@ import io.balticrelay.protocol.channel.StatusFrame;
 import io.balticrelay.protocol.context.Timer;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.link.Backoff;
+import io.balticrelay.protocol.retention.PolicyRecord;
 import io.balticrelay.protocol.retention.RetentionPolicy;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -70,7 +71,7 @@ public final class StatementSaver {
     }
     statements.addListener(
         statement -> {
-          if (isOwnChange(statement)) {
+          if (isOwnChange(statement) || isOwnRelease(statement)) {
             startRound();
           }
         });
@@ -192,7 +193,8 @@ public final class StatementSaver {
       if (fingerprints.size() < ReplicateRequest.MAX_STATEMENT_COUNT
           && (statement.isPrivate()
               || RetentionPolicy.isRetentionStatement(statement)
-              || isOwnLength(statement))) {
+              || isOwnLength(statement)
+              || isOwnRelease(statement))) {
         fingerprints.add(statement.computeFingerprint());
       }
     }
@@ -202,6 +204,10 @@ public final class StatementSaver {
   private boolean isOwnLength(Statement statement) {
     return statement.kind().equals(SavedLengths.KIND)
         && context.getSelf().equals(statement.getSignerId());
+  }
+
+  private boolean isOwnRelease(Statement statement) {
+    return Releases.isRelease(statement) && context.getSelf().equals(statement.getSignerId());
   }
 
   private boolean hasSameStatements(ChannelPeer peer) {
@@ -236,10 +242,16 @@ public final class StatementSaver {
     StatusFrame status = peer.getStatus();
     return !hasUnsavedPolicy
         || (status != null
+            && !hasMissedHolders()
             && peer.isHolder()
             && peer.isCaughtUp()
             && (status.messageCount() >= startMessageCount
                 || status.vectorHash() == channel.getLog().getVectorHash()));
+  }
+
+  /** With neither a message nor an earlier policy, this device has met none of their holders. */
+  private boolean hasMissedHolders() {
+    return channel.getLog().getLastOffset() == 0 && PolicyRecord.lacksNamedRecord(statements);
   }
 
   private void addHolder(MemberId holder) {

@@ -116,6 +116,15 @@ public record PolicyRecord(
     return records;
   }
 
+  /** Returns whether a record in {@code statements} names a policy whose own record is absent. */
+  public static boolean lacksNamedRecord(StatementSet statements) {
+    Set<Long> namedVersions = new HashSet<>();
+    List<PolicyRecord> records = listRecords(statements);
+    records.forEach(each -> namedVersions.addAll(each.replacedVersions));
+    records.forEach(each -> namedVersions.remove(each.policy.version()));
+    return !namedVersions.isEmpty();
+  }
+
   /** Returns the longest unreplaced record if it is longer than {@code latest}, or else null. */
   static @Nullable PolicyRecord findLongerRecord(
       RetentionPolicy latest, List<PolicyRecord> records) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.balticrelay.node.ChannelOptions;
 import io.balticrelay.node.ChannelProgress;
 import io.balticrelay.protocol.channel.FetchPriority;
+import io.balticrelay.testbed.workload.AccessLink;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -12,6 +13,7 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -93,6 +95,40 @@ class DurableEvidenceTest {
     world.runFor(2 * SETTLE_MILLIS);
 
     assertThat(getProgress(reader, JOBS).messageCount()).isEqualTo(1);
+    assertThat(getProgress(reader, JOBS).isCaughtUp()).isFalse();
+  }
+
+  @Test
+  void firstShortConnectionIsEvidenceForAChannelThatIsFollowedLater() {
+    Device chatHolder = world.devices.get(0);
+    Device staleHolder = world.devices.get(1);
+    List<Device> laptops = world.devices.subList(2, 6);
+    Device reader = world.devices.get(6);
+    for (Device device : world.devices.subList(0, 6)) {
+      device.bringOnline();
+      followChannels(device, device == chatHolder ? List.of() : List.of(JOBS));
+      followChannels(device, List.of(LAST_CHAT));
+    }
+    world.runFor(SETTLE_MILLIS);
+    staleHolder.closeProcess();
+    postMessage(laptops.get(0), JOBS);
+    postMessage(laptops.get(0), LAST_CHAT);
+    waitForMessage(chatHolder, LAST_CHAT);
+    laptops.forEach(Device::closeProcess);
+    staleHolder.bringOnline();
+    world.runFor(SETTLE_MILLIS);
+    world.devices.forEach(device -> device.host.setLink(new AccessLink(1_000, 1_000, 1, 0)));
+    reader.startProcess(true);
+    followChannels(reader, List.of(LAST_CHAT));
+    reader.setDisconnected(false);
+    waitForMessage(reader, LAST_CHAT);
+    reader.setDisconnected(true);
+
+    followChannels(reader, List.of(JOBS));
+    reader.setDisconnected(false);
+    world.runFor(SETTLE_MILLIS);
+
+    assertThat(getProgress(reader, JOBS).messageCount()).isZero();
     assertThat(getProgress(reader, JOBS).isCaughtUp()).isFalse();
   }
 

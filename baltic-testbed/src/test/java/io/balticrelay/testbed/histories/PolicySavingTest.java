@@ -3,9 +3,12 @@ package io.balticrelay.testbed.histories;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.balticrelay.node.ChannelOptions;
+import io.balticrelay.node.ChannelProgress;
+import io.balticrelay.node.RetentionPolicies;
 import io.balticrelay.protocol.channel.FetchPriority;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -55,6 +58,34 @@ class PolicySavingTest extends RetentionFixture {
     author.closeProcess();
     author.bringOnline();
     world.runFor(10_000);
+    assertThat(awaitPolicySaved()).isFalse();
+
+    holders.forEach(Device::bringOnline);
+
+    assertThat(awaitPolicySaved()).isTrue();
+  }
+
+  @Test
+  void newFollowerWithoutTheEarlierPolicySavesNoExtensionAtEmptyLogs() throws IOException {
+    long version = world.awaitResult(author.getNode().getHistoryFloor(CHANNEL)).retentionVersion();
+    List<Device> earlierFollowers = getDevices(0, 1, 2, 3);
+    earlierFollowers.forEach(Device::closeProcess);
+    for (Device device : earlierFollowers) {
+      device.replaceStore(false);
+      device.bringOnline();
+    }
+    earlierFollowers.forEach(device -> setPriority(device, FetchPriority.NORMAL));
+    world.runFor(60_000);
+    for (Device device : earlierFollowers) {
+      ChannelProgress progress =
+          world.awaitResult(device.getNode().getStatus()).channels().get(CHANNEL);
+      assertThat(progress.isCaughtUp()).isTrue();
+      assertThat(progress.messageCount()).isZero();
+    }
+    String policy =
+        RetentionPolicies.signPolicy(
+            world.authority, CHANNEL, 30, world.getTimeMillis(), Map.of(version, 1));
+    world.awaitResult(author.getNode().applyRetention(CHANNEL, policy));
     assertThat(awaitPolicySaved()).isFalse();
 
     holders.forEach(Device::bringOnline);

@@ -365,4 +365,46 @@ class ShortSyncTest extends PrivateChannelFixture {
     assertThat(countOpenMessages(member)).isOne();
     assertThat(countOpenMessages(creator)).isEqualTo(2);
   }
+
+  @Test
+  void soleFollowerConfirmsAPolicyAtARecruit() {
+    world.awaitResult(member.getNode().followChannel(OPEN_CHANNEL));
+    String policy = RetentionPolicies.signPolicy(world.authority, OPEN_CHANNEL, 30, 1);
+    world.awaitResult(member.getNode().applyRetention(OPEN_CHANNEL, policy));
+
+    assertThat(world.awaitResult(member.getNode().confirmRetention(OPEN_CHANNEL))).isTrue();
+  }
+
+  @Test
+  void syncBringsTheKeyOfAnOnDemandChannel() {
+    newcomer.closeProcess();
+    addMember(newcomer);
+    saveText(creator, "secret");
+    creator.closeProcess();
+    newcomer.startProcess(true);
+    world.awaitResult(
+        newcomer
+            .getNode()
+            .followChannel(channel, ChannelOptions.DEFAULT.withPriority(FetchPriority.ON_DEMAND)));
+
+    assertThat(syncChannels(newcomer).isComplete()).isTrue();
+
+    assertThat(getProgress(newcomer, channel).access()).isEqualTo(ChannelAccess.READABLE);
+  }
+
+  @Test
+  void syncFetchesNoChannelThatWasUnfollowedOffline() {
+    followOpenChannel();
+    world.devices.forEach(device -> device.host.setLink(new AccessLink(1_000, 1_000, 1, 0)));
+    member.setDisconnected(true);
+    world.awaitResult(member.getNode().unfollowChannel(OPEN_CHANNEL));
+    world.awaitResult(postOpenText(creator, "later").saved());
+
+    assertThat(syncChannels(member).isComplete()).isTrue();
+    world.runFor(300);
+    member.setDisconnected(true);
+
+    world.awaitResult(member.getNode().followChannel(OPEN_CHANNEL));
+    assertThat(countOpenMessages(member)).isZero();
+  }
 }

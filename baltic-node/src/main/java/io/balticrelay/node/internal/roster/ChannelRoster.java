@@ -165,7 +165,9 @@ public final class ChannelRoster {
       long firstTerm = Objects.requireNonNull(firstTerms.get(signer));
       Set<Long> namedIds = graph.getValue().findNamedIds(getRemovalIds(graph.getKey()));
       for (Removal removal : graph.getValue().getRemovals()) {
-        long removalTerm = Math.max(firstTerm, Math.min(removal.term(), signerTerm));
+        // A reappointment replaces the signer's earlier appointment, whose removals precede it.
+        long minTerm = removal.getVersion() > firstTerm ? firstTerm : 0;
+        long removalTerm = Math.max(minTerm, Math.min(removal.term(), signerTerm));
         Entry entry = new Entry(removalTerm, removal.getVersion(), false);
         boolean isNamed = namedIds.contains(removal.id());
         if (isInPresentTerm(signer, entry)) {

@@ -123,4 +123,50 @@ final class CopiedReadmissionTest extends OfflineChannelFixture {
 
     assertThat(getMembers(successor).members()).contains(REMOVED_ID);
   }
+
+  /** The first administrator removes a member, which it or its successor readmits. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reappointmentRevivesNoEndedRemoval(boolean isSuccessorRemoved) throws IOException {
+    NodeEngine first = startMember("first");
+    NodeEngine second = startMember("second");
+    MemberId member = isSuccessorRemoved ? getId(second) : REMOVED_ID;
+    setMember(member, true);
+    copyAllStatements(creator, first);
+    appointAdministrator(first);
+    setMember(first, member, false);
+    if (isSuccessorRemoved) {
+      setMember(first, member, true);
+    }
+    copyAllStatements(first, second);
+    appointAdministrator(second);
+    if (!isSuccessorRemoved) {
+      setMember(second, member, true);
+    }
+    copyAllStatements(second, first);
+
+    appointAdministrator(first);
+
+    assertThat(getMembers(first).members()).contains(member);
+  }
+
+  @Test
+  void reappointmentKeepsARemovalThatNoAdditionHasEnded() throws IOException {
+    NodeEngine first = startMember("first");
+    NodeEngine second = startMember("second");
+    setMember(REMOVED_ID, true);
+    copyAllStatements(creator, first);
+    appointAdministrator(first);
+    copyAllStatements(first, second);
+    setMember(first, REMOVED_ID, false);
+    appointAdministrator(second);
+    String appointment =
+        Appointments.signAppointment(
+            Authority.fromSeed(1), channel, getId(first), getMembers(second));
+    awaitResult(new DefaultBalticNode(second).applyAppointment(channel, appointment));
+
+    copyAllStatements(first, second);
+
+    assertThat(getMembers(second).formerMembers()).containsExactly(REMOVED_ID);
+  }
 }

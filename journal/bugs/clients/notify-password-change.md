@@ -1,0 +1,7 @@
+# A new password made `notify` skip its pending ids (fixed)
+
+- **Found by:** A tester (a model), with `clients/notify_password_change_skips_ids`.
+- **Showed as:** Five ids were never reported, nor was a gap.
+- **Cause:** The position's file was named by the whole URL.
+- **Fix:** The name omits the password. A file of 0.2.0 is taken over.
+- **Test:** `NotifyIT`.
