@@ -1,9 +1,10 @@
 #!/usr/bin/env python3
-"""Seeded load on phones that follow docs/android.md: phone_load.py SEED DURATION_S [--faults] [--alone] [--on-demand-dms] [--kills].
+"""Seeded load on phones that follow docs/android.md: phone_load.py SEED DURATION_S [--faults] [--alone] [--on-demand-dms] [--kills] [--crowd].
 
 Each session is a new process that posts, syncs, reads, disconnects and closes. The phones exchange direct messages, photos and posts in `crew`,
 and read pages of the on-demand channel `busy`. --alone never runs two phones at once, --faults kills, pauses and disconnects the laptops,
-and --kills ends a third of the sessions with SIGKILL. After a complete sync, a phone must have all that was confirmed before its call.
+--kills ends a third of the sessions with SIGKILL, and --crowd adds 40 laptops without these channels.
+After a complete sync, a phone must have all that was confirmed before its call.
 """
 
 from __future__ import annotations
@@ -43,6 +44,8 @@ class Load:
     def __init__(self, cluster: Cluster) -> None:
         self.cluster = cluster
         self.laptops = cluster.start_nodes([[CHANNEL, BUSY_CHANNEL]] * 4, contact_count=4)
+        if "--crowd" in sys.argv:
+            JavaProgram(cluster, "DeviceCrowd", cluster.directory, self.laptops[0].udp_address, 40, "LAPTOP", "other=NORMAL").read_value("started")
         self.phones = [Phone(enroll_device(cluster), f"p{index}") for index in range(PHONE_COUNT)]
         self.channels_by_text: dict[str, str] = {}
         self.confirmed_texts: dict[str, list[str]] = defaultdict(list)
@@ -65,7 +68,7 @@ class Load:
     @contextlib.contextmanager
     def open_session(self, phone: Phone, is_killed: bool = False):
         program = JavaProgram(self.cluster, "PhoneSession", phone.device.data_directory, self.laptops[0].udp_address)
-        phone.id = program.read_value("id")
+        phone.id = phone.device.id = program.read_value("id")
 
         def call_library(*words: object) -> str:
             program.send_command(" ".join(map(str, words)))
