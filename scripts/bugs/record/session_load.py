@@ -321,7 +321,8 @@ class Author:
             if channel not in self.since_channels:
                 check_order(self.node, channel, texts)
                 missing = {post.text for post in POSTS.values() if post.channel == channel and not post.may_be_lost} - set(texts)
-                if missing and "<pruned>" not in texts and (texts or channel not in self.cache_channels):
+                starts_at_floor = channel in self.cache_channels and (not texts or "<offset_mismatch>" in texts)
+                if missing and "<pruned>" not in texts and not starts_at_floor:
                     report_violation("missing", self.node, f"{channel}: {len(missing)} such as {min(missing)}")
         for post in self.posts[-300:]:
             if post.id and post.disk_index == self.disk_index:
