@@ -4,7 +4,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.balticrelay</groupId>
   <artifactId>baltic-parent</artifactId>
-  <version>0.2.0</version>
+  <version>0.2.1-SNAPSHOT</version>
   <packaging>pom</packaging>
   <name>Baltic Relay</name>
   <description>Serverless group messaging for firewalled devices.</description>

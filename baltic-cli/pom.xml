@@ -5,7 +5,7 @@
   <parent>
     <groupId>io.balticrelay</groupId>
     <artifactId>baltic-parent</artifactId>
-    <version>0.2.0</version>
+    <version>0.2.1-SNAPSHOT</version>
   </parent>
   <artifactId>baltic-cli</artifactId>
   <description>Commands, HTTP API, dashboard and release archive.</description>

@@ -5,7 +5,7 @@
   <parent>
     <groupId>io.balticrelay</groupId>
     <artifactId>baltic-parent</artifactId>
-    <version>0.2.0</version>
+    <version>0.2.1-SNAPSHOT</version>
   </parent>
   <artifactId>baltic-protocol</artifactId>
   <description>State machines for membership, broadcast, catch-up and replication, without I/O.</description>

@@ -5,7 +5,7 @@
   <parent>
     <groupId>io.balticrelay</groupId>
     <artifactId>baltic-parent</artifactId>
-    <version>0.2.0</version>
+    <version>0.2.1-SNAPSHOT</version>
   </parent>
   <artifactId>baltic-transport</artifactId>
   <description>A paced datagram transport over UDP and TCP, hole punching and relayed links.</description>

@@ -3,6 +3,7 @@ package io.balticrelay.cli.device;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ArrayNode;
+import io.balticrelay.cli.http.Version;
 import io.balticrelay.node.ChannelNames;
 import io.balticrelay.node.identity.DeviceIdentity;
 import java.io.IOException;
@@ -255,18 +256,37 @@ final class ApiClient {
     }
   }
 
-  private static JsonNode readJson(HttpURLConnection request) throws IOException {
+  private JsonNode readJson(HttpURLConnection request) throws IOException {
     try (InputStream input = openResponse(request)) {
       return MAPPER.readTree(input.readAllBytes());
     }
   }
 
-  private static InputStream openResponse(HttpURLConnection request) throws IOException {
+  private InputStream openResponse(HttpURLConnection request) throws IOException {
     int status = request.getResponseCode();
     if (status < HttpURLConnection.HTTP_BAD_REQUEST) {
       return request.getInputStream();
     }
-    throw createFailure(status, MAPPER.readTree(request.getErrorStream()));
+    JsonNode error = MAPPER.readTree(request.getErrorStream());
+    if ((status == HttpURLConnection.HTTP_BAD_REQUEST || status == HttpURLConnection.HTTP_NOT_FOUND)
+        && !request.getURL().getPath().equals("/v1/status")) {
+      requireSameRelease(error.path("message").asText());
+    }
+    throw createFailure(status, error);
+  }
+
+  /** A node of another release may not know a request that is valid for this one. */
+  private void requireSameRelease(String message) throws IOException {
+    String nodeVersion = getStatus().path("version").asText();
+    if (!nodeVersion.equals(Version.getVersion())) {
+      throw new IOException(
+          message
+              + "; the node runs release "
+              + nodeVersion
+              + ", and this command is of release "
+              + Version.getVersion()
+              + ": upgrade the older one");
+    }
   }
 
   /** Throws {@link IllegalArgumentException} instead if {@code status} blames the input. */

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.balticrelay.cli.console.ExitCodes;
 import io.balticrelay.node.HistoryQuery;
 import java.io.IOException;
+import java.io.InputStream;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -44,7 +45,7 @@ public final class HistoryCommand implements Callable<Integer> {
   boolean includesPreview;
 
   @Override
-  public Integer call() throws IOException {
+  public Integer call() throws IOException, InterruptedException {
     String target =
         ApiClient.getChannelPath(channel)
             + "/history?limit="
@@ -52,7 +53,15 @@ public final class HistoryCommand implements Callable<Integer> {
             + "&preview="
             + includesPreview
             + ApiClient.formatParameter("before", before);
-    JsonNode page = ApiClient.forDataDirectory(data.directory).sendRequest("GET", target);
+    ApiClient client = ApiClient.forDataDirectory(data.directory);
+    // A page from a peer on a slow link takes long, and only the node sees its progress.
+    JsonNode page =
+        client.callWhileResponsive(
+            () -> {
+              try (InputStream body = client.openContent(target)) {
+                return ApiClient.MAPPER.readTree(body.readAllBytes());
+              }
+            });
     if (json.isEnabled) {
       JsonOption.printLine(page.toString());
       return ExitCodes.SUCCESS;

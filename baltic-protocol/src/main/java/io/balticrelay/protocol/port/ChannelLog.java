@@ -70,6 +70,11 @@ public interface ChannelLog {
   /** Returns whether the log holds the message. It holds none at or below a floor. */
   boolean contains(FeedPosition position);
 
+  /** Returns whether two held messages of one feed are known to be on the same branch. */
+  default boolean areOnOneBranch(FeedPosition first, FeedPosition second) {
+    return countBranches(first.author()) <= 1;
+  }
+
   /** Returns the credential of {@code author}, or null if the log has no message or floor of it. */
   @Nullable Credential getCredential(MemberId author);
 

@@ -188,6 +188,20 @@ public final class DiskChannelLog implements ChannelLog, Syncable, Closeable {
   }
 
   @Override
+  public boolean areOnOneBranch(FeedPosition first, FeedPosition second) {
+    return countBranches(first.author()) <= 1
+        || Boolean.TRUE.equals(
+            tryReadFeed(
+                first.author(),
+                (feed, records) -> {
+                  FeedMatcher matcher = new FeedMatcher(feed, records);
+                  Branch branch = matcher.findAvailableBranch(first, false);
+                  return branch != null
+                      && branch.equals(matcher.findAvailableBranch(second, false));
+                }));
+  }
+
+  @Override
   public @Nullable Credential getCredential(MemberId author) {
     return tryReadFeed(
         author, (feed, records) -> feed.getBranches().isEmpty() ? null : feed.getCredential());

@@ -61,6 +61,34 @@ class PeerPagesTest extends SizeFixture {
   }
 
   @Test
+  void pageOfAForkedFeedArrivesOnce() throws IOException {
+    Device author = holders.get(2);
+    Device staleHolder = holders.get(1);
+    staleHolder.closeProcess();
+    reader.setDisconnected(true);
+    postKeyedMessages(author, "first branch");
+    holders.stream().filter(Device::hasProcess).forEach(Device::closeProcess);
+    author.replaceStore(false);
+    List.of(author, staleHolder).forEach(this::startDevice);
+    world.runFor(60_000);
+    List<byte[]> payloads = new ArrayList<>();
+    while (payloads.size() < 50) {
+      payloads.add(new byte[1_000]);
+      world.random.nextBytes(payloads.get(payloads.size() - 1));
+    }
+    CompletableFuture<?> saved = author.getNode().postAll(CHANNEL, payloads).last().saved();
+    world.runFor(120_000);
+    List.of(holders.get(0), holders.get(3)).forEach(this::startDevice);
+    reader.setDisconnected(false);
+    world.runFor(60_000);
+    assertThat(saved).isCompleted();
+    long startBytes = reader.host.getReceivedBytes();
+
+    assertCompletePage(readPage(QUERY), 50);
+    assertThat(reader.host.getReceivedBytes() - startBytes).isLessThan(150_000);
+  }
+
+  @Test
   void abandonedReadsOnASlowLinkShareTheirRequests() {
     postMessages(holders.get(0), 50, 10, 1_000);
     reader.host.setLink(SLOW_LINK);
