@@ -43,6 +43,6 @@ On 100 other one-core machines, the same `morning` file with rule 3 (bd7c0bcc, o
 **A wrong first version.** A contact on loopback must not count as distant, or local deployments would wait too. But a fleet on one machine has all its contacts there, so the rule was
 off, and that run had 18 false claims. `Transport.isDistant` now tells the two apart.
 
-**Limit.** A site's members that have CPU time, and get no reply from any contact for 12 s, cannot be told from a site without an uplink. They confirm each other.
+**Limit.** A site's members that have CPU time, and get no reply from any contact for 12 s, cannot be told from a site without an uplink. They confirm each other. A connection beyond the LAN now [withdraws those claims](../../decisions/lan-only-claims.md).
 
 **Tests.** `SiteReturnTest`: a late entry and a single distant link, each with and without stalls; a site without an uplink; a LAN without a distant contact.

@@ -74,7 +74,14 @@ final class ContactResolver {
 
   /** Starts the lookups. None waits for another contact's. */
   void startLookups() {
+    reportUnresolvedNames();
     contacts.stream().filter(InetSocketAddress::isUnresolved).forEach(this::startLookup);
+  }
+
+  private void reportUnresolvedNames() {
+    membership.setHasUnresolvedContact(
+        contacts.stream()
+            .anyMatch(contact -> contact.isUnresolved() && !addressesByName.containsKey(contact)));
   }
 
   private void startLookup(InetSocketAddress contact) {
@@ -110,6 +117,7 @@ final class ContactResolver {
         }
       }
       removeFormerAddresses();
+      reportUnresolvedNames();
     } else if (unresolvedContacts.add(contact)) {
       LoggerFactory.getLogger(BalticNode.class)
           .warn("will retry a contact: cannot resolve host '{}'", contact.getHostString());

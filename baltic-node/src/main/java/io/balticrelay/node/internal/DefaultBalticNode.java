@@ -333,7 +333,7 @@ public final class DefaultBalticNode extends BalticNode {
                 () -> {
                   // A sync may end before the first tick.
                   messaging.closeUnfollowedChannels();
-                  membership.connect();
+                  membership.continueConnecting();
                 })
             .thenCompose(
                 connected ->

@@ -22,6 +22,7 @@ class ContactResolverTest {
   private List<InetSocketAddress> answer = List.of();
   private List<InetSocketAddress> silentAddresses = List.of();
   private long timeMillis;
+  private boolean hasUnresolvedContact;
   private long dueMillis;
   private Runnable dueTask = () -> {};
 
@@ -36,6 +37,10 @@ class ContactResolverTest {
                       case "getState" -> Membership.State.CONNECTED;
                       case "addContact" -> knownAddresses.add((InetSocketAddress) arguments[0]);
                       case "removeContact" -> knownAddresses.remove(arguments[0]);
+                      case "setHasUnresolvedContact" -> {
+                        hasUnresolvedContact = (Boolean) arguments[0];
+                        yield null;
+                      }
                       case "getNetworkProblems" ->
                           List.of(
                               new NetworkProblem(
@@ -87,6 +92,20 @@ class ContactResolverTest {
     runFor(5000);
 
     assertThat(knownAddresses).containsExactly(FIRST);
+  }
+
+  @Test
+  void reportsANameAsUnresolvedUntilItsFirstAddress() {
+    startResolver(NAME, SECOND);
+    assertThat(hasUnresolvedContact).isTrue();
+
+    answer = List.of(FIRST);
+    runFor(5000);
+    assertThat(hasUnresolvedContact).isFalse();
+
+    answer = List.of();
+    runFor(30_000);
+    assertThat(hasUnresolvedContact).isFalse();
   }
 
   @Test

@@ -65,6 +65,11 @@ public final class ChannelPeer {
     return getSyncState() == SyncState.CURRENT;
   }
 
+  /** Returns the peer's {@link Channel#isLanOnly}. */
+  public boolean isLanOnly() {
+    return status != null && status.isLanOnly();
+  }
+
   /** Returns the peer's {@link Channel#isExpectingBacklog}. */
   public boolean isExpectingBacklog() {
     return status != null && status.isExpectingBacklog();

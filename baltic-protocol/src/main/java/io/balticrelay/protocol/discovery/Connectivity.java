@@ -71,6 +71,7 @@ public final class Connectivity implements FrameDispatcher.ConnectionHandler {
   private final ContactClient client;
   private final ContactSearch search;
   private final ContactService service;
+  private final LanEntry lanEntry;
   private boolean isOnline;
 
   /** Creates an offline instance, and registers its handlers with {@code dispatcher}. */
@@ -98,6 +99,7 @@ public final class Connectivity implements FrameDispatcher.ConnectionHandler {
         new ContactClient(self, sessions, dispatcher, directory, exchange, paths, dialer, listener);
     search = new ContactSearch(self, directory, client);
     service = new ContactService(self, sessions, dispatcher, exchange, tickets, listener);
+    lanEntry = new LanEntry(self, sessions, directory);
     dispatcher.setConnectionHandler(this);
   }
 
@@ -135,6 +137,7 @@ public final class Connectivity implements FrameDispatcher.ConnectionHandler {
     exchange.onTick(prober.getPublicAddresses());
 
     client.onTick();
+    lanEntry.onTick();
     directory.saveIfDue();
   }
 
@@ -172,6 +175,10 @@ public final class Connectivity implements FrameDispatcher.ConnectionHandler {
 
   public ContactSearch getContactSearch() {
     return search;
+  }
+
+  public LanEntry getLanEntry() {
+    return lanEntry;
   }
 
   public int getPendingHandshakeCount() {

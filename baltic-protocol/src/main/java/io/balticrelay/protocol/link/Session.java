@@ -43,6 +43,7 @@ public final class Session {
   private long idleDeadlineMillis;
   private long confirmationDeadlineMillis = Long.MAX_VALUE;
   private boolean isPeerCongested;
+  private int exitDistance = -1;
   private boolean isClosed;
 
   Session(LocalMember self, Connection connection, Role role, boolean isInitiator) {
@@ -161,6 +162,15 @@ public final class Session {
 
   public void setPeerCongested(boolean isPeerCongested) {
     this.isPeerCongested = isPeerCongested;
+  }
+
+  /** Returns the exit distance in the peer's last heartbeat, or -1 before the first. */
+  public int getExitDistance() {
+    return exitDistance;
+  }
+
+  public void setExitDistance(int exitDistance) {
+    this.exitDistance = exitDistance;
   }
 
   /** Returns false if the peer has exceeded its rate of control frames. */

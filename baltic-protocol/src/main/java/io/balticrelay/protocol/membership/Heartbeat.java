@@ -1,5 +1,6 @@
 package io.balticrelay.protocol.membership;
 
+import io.balticrelay.protocol.discovery.LanEntry;
 import io.balticrelay.protocol.link.ControlFrame;
 import io.balticrelay.protocol.link.FailureDetector;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
@@ -15,9 +16,14 @@ import java.util.List;
  *
  * @param requestedIntervalMillis the longest heartbeat interval that the sender accepts
  * @param isCongested whether the sender's access link is congested
+ * @param exitDistance on a LAN, the sender's {@link LanEntry#getExitDistance}; otherwise 0
  */
 public record Heartbeat(
-    Kind kind, int requestedIntervalMillis, boolean isCongested, List<Beacon> beacons)
+    Kind kind,
+    int requestedIntervalMillis,
+    boolean isCongested,
+    List<Beacon> beacons,
+    int exitDistance)
     implements ControlFrame {
   /** Whether the heartbeat asks for another, or answers one. */
   public enum Kind {
@@ -37,7 +43,9 @@ public record Heartbeat(
         fields.getIsProbe() ? Kind.PROBE : kind,
         Math.max(FailureDetector.MIN_INTERVAL_MILLIS, fields.getRequestedIntervalMillis()),
         fields.getIsCongested(),
-        beacons);
+        beacons,
+        WireReader.requireCount(
+            "exit_distance", fields.getExitDistance(), LanEntry.MAX_EXIT_DISTANCE));
   }
 
   @Override
@@ -56,7 +64,8 @@ public record Heartbeat(
         MembershipSchema.Heartbeat.newBuilder()
             .setIsProbe(kind == Kind.PROBE)
             .setIsReply(kind == Kind.REPLY)
-            .setIsCongested(isCongested);
+            .setIsCongested(isCongested)
+            .setExitDistance(exitDistance);
     if (requestedIntervalMillis > FailureDetector.MIN_INTERVAL_MILLIS) {
       fields.setRequestedIntervalMillis(requestedIntervalMillis);
     }

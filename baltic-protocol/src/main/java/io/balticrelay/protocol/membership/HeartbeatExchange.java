@@ -1,5 +1,6 @@
 package io.balticrelay.protocol.membership;
 
+import io.balticrelay.protocol.discovery.LanEntry;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.link.FailureDetector;
 import io.balticrelay.protocol.link.LocalMember;
@@ -53,6 +54,7 @@ final class HeartbeatExchange {
   private final SessionTable sessions;
   private final ActiveView activeView;
   private final RootElection election;
+  private final LanEntry lanEntry;
   private final Predicate<ChannelId> isDiscoveryComplete;
   private final RateLimiter payloadLimiter = new RateLimiter(FAST_MODE_PAYLOADS_PER_SECOND, 4);
   private final Set<ChannelId> changedScopes = new HashSet<>();
@@ -60,18 +62,23 @@ final class HeartbeatExchange {
   private int monitoredIntervalMillis = SHORTEST_MILLIS;
   private int fastModeTickCount;
   private long tickCount;
+  private long handledResumeCount;
+  private boolean isExitDistanceDue;
 
   HeartbeatExchange(
       LocalMember self,
       SessionTable sessions,
       ActiveView activeView,
       RootElection election,
+      LanEntry lanEntry,
       Predicate<ChannelId> isDiscoveryComplete) {
     this.self = self;
     this.sessions = sessions;
     this.activeView = activeView;
     this.election = election;
+    this.lanEntry = lanEntry;
     this.isDiscoveryComplete = isDiscoveryComplete;
+    lanEntry.setDistanceListener(this::announceExitDistance);
   }
 
   /** Returns the longest interval of the links that bring this member its roots' counters. */
@@ -95,6 +102,7 @@ final class HeartbeatExchange {
 
   /** Suspects every peer until it answers a probe, because this process has not run for a while. */
   void reconfirmPeers() {
+    handledResumeCount = self.getClock().detectResumption();
     for (Session session : sessions.getAll()) {
       session.getFailureDetector().requireConfirmation();
       sendHeartbeat(session, Heartbeat.Kind.PROBE);
@@ -216,6 +224,28 @@ final class HeartbeatExchange {
     changedScopes.add(scope);
   }
 
+  private void announceExitDistance() {
+    if (!isExitDistanceDue && activeView.getLinks().stream().anyMatch(this::lacksExitDistance)) {
+      isExitDistanceDue = true;
+      self.getScheduler().schedule(TRIGGER_DELAY_MILLIS, this::sendExitDistance);
+    }
+  }
+
+  private void sendExitDistance() {
+    isExitDistanceDue = false;
+    activeView
+        .selectLinks(this::lacksExitDistance)
+        .forEach(link -> sendHeartbeat(link.session, Heartbeat.Kind.UNSOLICITED));
+  }
+
+  private boolean lacksExitDistance(ActiveLink link) {
+    return link.sentExitDistance != getExitDistance(link);
+  }
+
+  private int getExitDistance(ActiveLink link) {
+    return link.isOnLan() ? lanEntry.getExitDistance() : 0;
+  }
+
   private void sendChanges() {
     for (ActiveLink link : activeView.getLinks()) {
       if (changedScopes.stream()
@@ -240,6 +270,7 @@ final class HeartbeatExchange {
     List<Beacon> beacons = new ArrayList<>();
     if (link != null) {
       link.heartbeatMillis = self.getTimeMillis();
+      link.sentExitDistance = getExitDistance(link);
       beacons.addAll(
           link.beaconFilter.selectBeacons(
               election.createBeacons(link, isDiscoveryComplete),
@@ -253,9 +284,22 @@ final class HeartbeatExchange {
             kind,
             link == null ? SHORTEST_MILLIS : link.ownRequestMillis,
             self.getCongestion().isCongested(),
-            beacons));
+            beacons,
+            link == null ? 0 : link.sentExitDistance));
     if (link != null && link.beaconFilter.isBatchDue()) {
       sendHeartbeat(session, Heartbeat.Kind.PROBE);
+    }
+  }
+
+  /**
+   * The peer may have resumed together with this member. It trusts this member's claims from the
+   * reply on, so their withdrawal, which {@link ProcessClock} has then scheduled, must come first.
+   */
+  private void answerProbe(Session session) {
+    if (self.getClock().detectResumption() == handledResumeCount) {
+      sendHeartbeat(session, Heartbeat.Kind.REPLY);
+    } else {
+      self.getScheduler().schedule(0, () -> sendHeartbeat(session, Heartbeat.Kind.REPLY));
     }
   }
 
@@ -271,12 +315,13 @@ final class HeartbeatExchange {
       int slowMillis = requestMillis >= LONGEST_MILLIS ? LONGEST_MILLIS : MONITORED_MILLIS;
       link.peerRequestMillis = requestMillis >= MONITORED_MILLIS ? slowMillis : SHORTEST_MILLIS;
       applyInterval(link);
+      lanEntry.onHeartbeat(session, heartbeat.exitDistance());
       if (!election.onBeacons(link, heartbeat.beacons())) {
         return false;
       }
     }
     if (heartbeat.kind() == Heartbeat.Kind.PROBE) {
-      sendHeartbeat(session, Heartbeat.Kind.REPLY);
+      answerProbe(session);
     } else if (heartbeat.kind() == Heartbeat.Kind.REPLY && link != null) {
       link.beaconFilter.recordReply();
       if (link.beaconFilter.isBatchDue()) {

@@ -19,6 +19,9 @@ public interface Membership {
    */
   void connect();
 
+  /** Like {@link #connect}, but lets the dials of a recent call finish. */
+  void continueConnecting();
+
   /** Goes offline: tells the neighbors, closes every connection and refuses new ones. */
   void disconnect();
 
@@ -33,6 +36,9 @@ public interface Membership {
 
   /** Adds a contact to the configured ones, until the process ends. */
   void addContact(InetSocketAddress address);
+
+  /** Sets whether a configured contact's name has no address yet. It may be beyond the LAN. */
+  void setHasUnresolvedContact(boolean hasUnresolvedContact);
 
   /** Removes a contact from the configured ones. It stays known if it has been learned too. */
   void removeContact(InetSocketAddress address);

@@ -59,7 +59,7 @@ final class PartitionRepair {
    */
   private static final int MAX_UNCONFIRMED_MILLIS = 25_000;
 
-  /** An entry that has failed this often no longer delays discovery, although attempts continue. */
+  /** After the loss of a channel's last link, a carrier that has failed this often has left. */
   private static final int MAX_FAILURE_COUNT = 2;
 
   /** Later attempts of a search start with random hops. */
@@ -111,6 +111,9 @@ final class PartitionRepair {
     boolean hadLink;
     boolean isComplete;
 
+    /** Whether this discovery has started because the channel's last link was lost. */
+    boolean hasLostLink;
+
     /** The last start, link, or conclusive reply whose entries were all linked. */
     long confirmedMillis;
 
@@ -131,6 +134,7 @@ final class PartitionRepair {
       startMillis = nowMillis;
       confirmedMillis = nowMillis;
       hadLink = false;
+      hasLostLink = false;
       isComplete = false;
       failureCounts.clear();
       candidates.clear();
@@ -202,6 +206,17 @@ final class PartitionRepair {
   private void withdrawChannel(ChannelId channel, Discovery discovery) {
     directories.forEach(
         directory -> directory.getClient(channel).withdrawChannel(channel, discovery));
+  }
+
+  /** Withdraws the components that end with this member, so that no search waits for them. */
+  void withdrawUnlinkedChannels() {
+    discoveries.forEach(
+        (channel, discovery) -> {
+          if (!activeView.hasAliveLink(channel)) {
+            withdrawChannel(channel, discovery);
+          }
+        });
+    directories.forEach(directory -> directory.clients.forEach(DirectoryClient::sendWithdrawals));
   }
 
   void setHolderScopes(Collection<ChannelId> scopes) {
@@ -392,6 +407,7 @@ final class PartitionRepair {
           boolean hasLink = activeView.hasAliveLink(channel);
           if (discovery.hadLink && !hasLink) {
             discovery.restart(nowMillis);
+            discovery.hasLostLink = true;
           }
           discovery.hadLink = hasLink;
           if (hasLink || channel.isDerivedScope()) {
@@ -650,7 +666,12 @@ final class PartitionRepair {
             false,
             attemptCount,
             new Search.Archive(archive.id(), channels, omittedCount, sentVersions));
-      } else if (!withdrawnChannels.isEmpty()) {
+      }
+      sendWithdrawals();
+    }
+
+    void sendWithdrawals() {
+      if (!withdrawnChannels.isEmpty()) {
         sendSearch(List.of(), false, 0, Search.Archive.NONE);
       }
     }
@@ -816,10 +837,13 @@ final class PartitionRepair {
             }
           });
     }
-    // A route may be stale until its refresh. In a scope of holders, no post waits for that.
-    return discovery.failureCounts.getOrDefault(member, 0) < MAX_FAILURE_COUNT
-            || entry.channel().isDerivedScope()
-        ? Outcome.PENDING
-        : Outcome.UNREACHABLE;
+    // A route may be stale until its refresh, so failures alone do not show that the member has
+    // left.
+    return discovery.hasLostLink
+            && !entry.isArchive()
+            && !entry.channel().isDerivedScope()
+            && discovery.failureCounts.getOrDefault(member, 0) >= MAX_FAILURE_COUNT
+        ? Outcome.UNREACHABLE
+        : Outcome.PENDING;
   }
 }

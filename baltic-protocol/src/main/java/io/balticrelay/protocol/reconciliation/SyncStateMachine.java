@@ -8,6 +8,7 @@ import io.balticrelay.protocol.channel.StatusFrame;
 import io.balticrelay.protocol.channel.SyncState;
 import io.balticrelay.protocol.message.FeedPosition;
 import io.balticrelay.protocol.message.MessageHeader;
+import io.balticrelay.protocol.overlay.LanState;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.Set;
@@ -23,6 +24,7 @@ import java.util.function.Predicate;
  * FETCHING   each barrier head is stored or no longer offered       SYNCING
  * SYNCING    the store has synced                                   CURRENT
  * CURRENT    a new barrier each second; one is overdue              COMPARING
+ * CURRENT    only on the LAN, and a path beyond it appears          COMPARING
  * any        resume, no responsive peer, or more history is required    COMPARING
  * </pre>
  *
@@ -47,6 +49,9 @@ final class SyncStateMachine {
 
   /** The maximum wait for a seed or a lost source, unless a peer keeps forwarding a backlog. */
   private static final int SEED_TIMEOUT_MILLIS = 15_000;
+
+  /** The maximum wait for the first comparison beyond the LAN, since a faulty peer's never ends. */
+  private static final int EXIT_TIMEOUT_MILLIS = 180_000;
 
   private static final long UNSET = Long.MAX_VALUE;
 
@@ -76,11 +81,17 @@ final class SyncStateMachine {
   private long seedDeadlineMillis = UNSET;
   private long lostCount;
 
-  /** Since when offers have been waiting without a seed, and none has been fetched. */
+  /** Since when offers have been waiting, and none has been fetched. */
   private long offerStartMillis = UNSET;
 
   /** Since when a slow source, linked or not, has reported messages that nothing else explains. */
   private long sourceStartMillis = UNSET;
+
+  /** Whether the member has been LAN-only since the comparison that its claim rests on. */
+  private boolean isLanOnlyClaim;
+
+  /** Since when a peer on the LAN has been linked, and no peer beyond it has been compared. */
+  private long exitStartMillis = UNSET;
 
   private enum Phase {
     COMPARING,
@@ -203,6 +214,8 @@ final class SyncStateMachine {
   /** Takes every transition whose condition holds. */
   void updateState() {
     evidence.removeRetractedPositions();
+    isLanOnlyClaim |= context.getOverlay().getLanState().isLanOnly();
+    updateExitWait();
     updateSourceWait();
     if (hasResumed()
         || !channel.isConnected()
@@ -220,14 +233,37 @@ final class SyncStateMachine {
     publishState();
   }
 
+  private void updateExitWait() {
+    boolean isWaiting =
+        phase != Phase.CURRENT
+            && channel.countPeers(SyncStateMachine::isOnLan) > 0
+            && channel.countPeers(peer -> !isOnLan(peer)) > 0
+            && channel.countPeers(peer -> !isOnLan(peer) && peer.isCompared()) == 0;
+    exitStartMillis = isWaiting ? Math.min(exitStartMillis, context.getTimeMillis()) : UNSET;
+  }
+
+  /** The peers on the LAN may all lack what {@code peer} has, so they do not end its timeout. */
+  private boolean isAwaitedExit(ChannelPeer peer) {
+    return exitStartMillis != UNSET
+        && context.getTimeMillis() - exitStartMillis < EXIT_TIMEOUT_MILLIS
+        && !isOnLan(peer)
+        && (peer.getStatus() == null
+            || getReportedCount(peer) > channel.getLog().getMessageCount());
+  }
+
+  private static boolean isOnLan(ChannelPeer peer) {
+    return peer.getLink().getNeighbor().isOnLan();
+  }
+
   /** Finds the neighbors that withhold a claim, as {@link #isComparisonComplete} does. */
   private void updateSourceWait() {
     boolean hasSeed =
         channel.countPeers(peer -> isComparedSeed(peer) && !SourceWait.isReportedBy(peer)) > 0;
-    boolean hasOffers =
-        !hasSeed && isFetching() && channel.countPeers(missingFeeds::hasUnexpiredOffers) > 0;
+    boolean hasOffers = isFetching() && channel.countPeers(missingFeeds::hasUnexpiredOffers) > 0;
     offerStartMillis = hasOffers ? Math.min(offerStartMillis, context.getTimeMillis()) : UNSET;
-    // Peers see the progress of a download themselves, unless other traffic delays it.
+    // Peers see the progress of a download themselves, unless other traffic delays it. With the
+    // delay of the report, this must not exceed an offer's lifetime, after which they expect
+    // nothing.
     boolean isDelayed = context.getTimeMillis() - offerStartMillis >= MAX_LAG_MILLIS;
     boolean hasUnknownMessages = false;
     long messageCount = 0;
@@ -236,7 +272,10 @@ final class SyncStateMachine {
         boolean isBusy = isBusySource(peer);
         boolean isUnknown = isBusy && reportsUnknownMessages(peer);
         hasUnknownMessages |= isUnknown;
-        if (isUnknown
+        if (!hasSeed && isAwaitedExit(peer)) {
+          long count = peer.getStatus() == null ? MessageHeader.MAX_CLOCK : getReportedCount(peer);
+          messageCount = Math.max(messageCount, count);
+        } else if (isUnknown
             || (isBusy && !hasSeed && isFetching())
             || (isDelayed && missingFeeds.hasUnexpiredOffers(peer))) {
           messageCount = Math.max(messageCount, getReportedCount(peer));
@@ -254,6 +293,7 @@ final class SyncStateMachine {
     if (!isComparisonComplete()) {
       phase = Phase.COMPARING;
     } else if (phase == Phase.COMPARING || phase == Phase.CURRENT) {
+      isLanOnlyClaim = context.getOverlay().getLanState().isLanOnly();
       barrier.clear();
       barrier.addAll(missingFeeds.getOfferedHeads());
       phase = Phase.FETCHING;
@@ -285,6 +325,7 @@ final class SyncStateMachine {
   private boolean isClaimRefuted() {
     return hasEvidence()
         || channel.isOnDemand()
+        || (isLanOnlyClaim && context.getOverlay().getLanState().mayReachFleet())
         || context.getStore().isSyncHung(channel.getId())
         || context.getOverlay().isDiscoveryOverdue(channel.getId())
         || hasWithheldOffers.getAsBoolean()
@@ -302,6 +343,11 @@ final class SyncStateMachine {
         || hasUnpenalizedPeer(missingFeeds::isComparisonInvalidated)) {
       return false;
     }
+    LanState lan = context.getOverlay().getLanState();
+    if (lan.isLanOnly() && lan.mayReachFleet()) {
+      seedDeadlineMillis = nowMillis + SEED_TIMEOUT_MILLIS;
+      return false;
+    }
     comparisonStartMillis = Math.min(comparisonStartMillis, nowMillis);
     if (sourceWait.isRelayed()) {
       seedDeadlineMillis = nowMillis + SEED_TIMEOUT_MILLIS;
@@ -313,12 +359,13 @@ final class SyncStateMachine {
       return (isCompared || nowMillis - comparisonStartMillis >= COMPARISON_TIMEOUT_MILLIS)
           && channel.countPeers(peer -> isBusySource(peer) && reportsUnknownMessages(peer)) == 0;
     }
-    if (context.getOverlay().isLanEntryPending()) {
+    if (lan.isEntryPending()) {
       // The peers may have returned with this member, and lack the same messages.
       seedDeadlineMillis = nowMillis + SEED_TIMEOUT_MILLIS;
       return false;
     }
-    boolean hasBusySource = channel.countPeers(this::isBusySource) > 0;
+    boolean hasBusySource =
+        channel.countPeers(peer -> isBusySource(peer) || isAwaitedExit(peer)) > 0;
     boolean hasNoPeer = channel.getPeers().isEmpty();
     boolean isTimedOut = nowMillis >= seedDeadlineMillis;
     if (isTimedOut
@@ -340,7 +387,9 @@ final class SyncStateMachine {
   }
 
   private boolean isComparedSeed(ChannelPeer peer) {
-    return peer.isCompared() && channel.isSeed(peer);
+    return peer.isCompared()
+        && channel.isSeed(peer)
+        && !(peer.isLanOnly() && context.getOverlay().getLanState().mayReachFleet());
   }
 
   /**
@@ -409,12 +458,15 @@ final class SyncStateMachine {
         isFetching()
             && channel.isFetchEnabled()
             && (isDue || isTrailing || !HolderScopes.isSearchComplete(channel));
+    boolean isLanOnly = state == SyncState.CURRENT && isLanOnlyClaim;
     if (state != previous
+        || isLanOnly != channel.isLanOnly()
         || isExpectingBacklog != channel.isExpectingBacklog()
         || sourceWait.getSource().distance() != channel.getAwaitedSource().distance()
         || historyStartMillis != channel.getHistoryStartMillis()) {
       channel.setAwaitedSource(sourceWait.getSource());
       historyStartMillis = channel.getHistoryStartMillis();
+      channel.setLanOnly(isLanOnly);
       channel.setSyncState(state, isExpectingBacklog);
       listener.accept(previous);
     }

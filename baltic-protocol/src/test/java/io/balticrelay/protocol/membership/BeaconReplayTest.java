@@ -59,7 +59,8 @@ class BeaconReplayTest {
               Heartbeat.Kind.UNSOLICITED,
               0,
               false,
-              Scopes.DIRECTORIES.stream().map(latestBeacons::get).toList()));
+              Scopes.DIRECTORIES.stream().map(latestBeacons::get).toList(),
+              0));
     }
     network.frameFilter =
         (sender, frame) ->

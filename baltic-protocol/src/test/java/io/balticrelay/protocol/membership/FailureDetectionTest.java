@@ -160,6 +160,19 @@ class FailureDetectionTest {
   }
 
   @Test
+  void peerThatWasSuspendedTooDetectsThatBeforeItAnswersTheProbe() {
+    network.members.forEach(member -> member.wallOffsetMillis += 600_000);
+    phone.membership.getResumeCount();
+    network.runFor(0);
+
+    network.runUntil(() -> !phone.neighbors.stream().allMatch(Neighbor::isSuspected), 1000);
+
+    assertThat(phone.neighbors)
+        .filteredOn(link -> !link.isSuspected())
+        .allMatch(link -> network.findMember(link.getDescriptor().id()).resumeEventCount == 1);
+  }
+
+  @Test
   void queryBeforeTheOverdueTickDetectsALongPauseOnce() {
     phone.pausedUntilMillis = network.getTimeMillis() + 4000;
     network.runFor(3999);

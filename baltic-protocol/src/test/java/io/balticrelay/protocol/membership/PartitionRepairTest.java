@@ -135,7 +135,7 @@ class PartitionRepairTest {
                 0,
                 () ->
                     faulty.transport.injectFrame(
-                        follower, new Heartbeat(Heartbeat.Kind.UNSOLICITED, 0, false, beacons)));
+                        follower, new Heartbeat(Heartbeat.Kind.UNSOLICITED, 0, false, beacons, 0)));
           }
           return !sender.equals(faulty)
               || !(frame instanceof Search || frame instanceof SearchReply);

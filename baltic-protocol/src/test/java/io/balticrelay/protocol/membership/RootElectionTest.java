@@ -48,7 +48,7 @@ class RootElectionTest {
   }
 
   private void sendBeacon(TestMember sender, Beacon beacon) {
-    Heartbeat heartbeat = new Heartbeat(Heartbeat.Kind.UNSOLICITED, 0, false, List.of(beacon));
+    Heartbeat heartbeat = new Heartbeat(Heartbeat.Kind.UNSOLICITED, 0, false, List.of(beacon), 0);
     sender.neighbors.forEach(neighbor -> neighbor.sendFrame(heartbeat));
   }
 

@@ -91,6 +91,23 @@ class IndirectSourceTest {
   }
 
   @Test
+  void followerWaitsWhileACurrentHoldersBacklogArrivesSlowly() {
+    FakeFleet.storeRanges(List.of(holder), fleet.createFeed(400, 20_000));
+    fleet.linkDevices(holder, fleet.addDevice(DeviceClass.PHONE));
+    fleet.advanceTime(20_000);
+    assertThat(isCaughtUp(holder)).isTrue();
+    fleet.linkDevices(neighbor, holder);
+    holder.findLink(neighbor).bulkBytesPerMilli = 3;
+    FakeDevice follower = addChain(1).get(0);
+    fleet.advanceTime(29_000);
+
+    for (int second = 30; second <= 120; second++) {
+      fleet.advanceTime(1_000);
+      assertThat(List.of(neighbor, follower)).as("after %d s", second).noneMatch(this::isCaughtUp);
+    }
+  }
+
+  @Test
   void holderDoesNotWaitForItself() {
     linkToHolder();
 

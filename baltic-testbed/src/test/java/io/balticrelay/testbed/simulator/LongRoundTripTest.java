@@ -13,11 +13,31 @@ import io.balticrelay.protocol.overlay.NatType;
 import io.balticrelay.testbed.workload.AccessLink;
 import io.balticrelay.testbed.workload.Event;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** A phone's access link has a round trip of 7 s, which exceeds the usual timeouts. */
 class LongRoundTripTest {
+  @Test
+  void linksDespiteALoopOfShortSyncs() {
+    Scenario scenario = new Scenario("short syncs", 1, 120);
+    scenario.addLaptop(NatType.PUBLIC, CREW);
+    int phone =
+        scenario.addDevice(
+            DeviceClass.PHONE, NatType.CONE, new AccessLink(2, 1, 3490, 0), false, CREW);
+    scenario.addOnline(1, phone, Event.Disk.INTACT);
+
+    try (Simulation simulation = createSimulation(scenario)) {
+      for (int seconds = 3; seconds < 120; seconds += 3) {
+        runUntil(simulation, seconds);
+        simulation.getDevice(phone).getMembership().continueConnecting();
+      }
+
+      assertThat(getLinkedDevices(simulation, phone)).isNotEmpty();
+    }
+  }
+
   @ParameterizedTest
   @CsvSource({"CONE, true", "CONE, false", "SYMMETRIC, true", "SYMMETRIC, false"})
   void linksAndExchangesMessages(NatType natType, boolean doContactsFollow) {

@@ -62,9 +62,6 @@ class SiteReturnTest {
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "after the LAN entry's timeout, the members of a site confirm one another",
-      failurePattern = "which is caught up at .* expected: 10L")
   void isNotCaughtUpBeforeAComparisonThatFollowsTheEntryTimeout() {
     isNotCaughtUpBeforeTheOnlyDistantLinkIsCompared(0, 45);
   }

@@ -21,7 +21,8 @@ final class FalseRanks implements UnaryOperator<Frame> {
             heartbeat.kind(),
             heartbeat.requestedIntervalMillis(),
             heartbeat.isCongested(),
-            heartbeat.beacons().stream().map(this::falsifyBeacon).toList())
+            heartbeat.beacons().stream().map(this::falsifyBeacon).toList(),
+            heartbeat.exitDistance())
         : frame;
   }
 
