@@ -187,7 +187,8 @@ final class HolderTable {
     byte[] bytes = getState().readValue(REVOCATION_COUNT_KEY);
     long storedCount =
         bytes == null || bytes.length != Long.BYTES ? 0 : ByteBuffer.wrap(bytes).getLong();
-    if (revocationCount > storedCount) {
+    // A read-only store may have unread lists.
+    if (revocationCount > storedCount && context.getStore().getReadOnlyReason() == null) {
       pinnedIds.stream()
           .filter(id -> !entries.containsKey(id))
           .forEach(id -> putList(id, HolderList.createPlaceholder(context.getSelf())));

@@ -1,8 +1,10 @@
 package io.balticrelay.testbed.histories;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.balticrelay.protocol.port.StateStore;
+import io.balticrelay.protocol.port.StoreException;
 import io.balticrelay.protocol.wire.schema.AttachmentSchema.HoldingRecord;
 import io.balticrelay.store.DiskStore;
 import java.io.IOException;
@@ -31,6 +33,23 @@ class AttachmentReturnTest extends AttachmentHoldersFixture {
     world.runFor(30_000);
 
     assertThat(lostFile).exists();
+  }
+
+  @Test
+  void authorWithAnUnreadableStateDoesNotReportASavedAttachmentAsStored() throws IOException {
+    startDevices(4);
+    String reference = putContent(createContent(1_000));
+    awaitHolders(reference);
+    author.closeProcess();
+    author.hasDiskFault = true;
+    author.isUnreadable = path -> path.endsWith("store/state");
+
+    author.startProcess(true);
+
+    assertThatThrownBy(() -> getStatus(author, reference))
+        .isInstanceOf(StoreException.class)
+        .hasMessageContaining("unreadable");
+    assertThatThrownBy(() -> awaitHolders(reference)).isInstanceOf(StoreException.class);
   }
 
   @ParameterizedTest

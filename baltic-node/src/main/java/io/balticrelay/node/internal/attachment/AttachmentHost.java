@@ -119,10 +119,24 @@ public final class AttachmentHost {
     return services.calls().submitCall(promise -> call.accept(getService(), promise));
   }
 
+  /**
+   * Returns null without an own copy, and an empty list for an unsaved one. Runs on the protocol
+   * thread.
+   *
+   * @throws StoreException if a read error at the start may hide the record of a save
+   */
+  @Nullable List<MemberId> findHolders(AttachmentId id) {
+    List<MemberId> holders = getService().findHolders(id);
+    if (holders != null && holders.isEmpty() && !services.store().isFileSystemReadOnly()) {
+      services.store().requireWritable();
+    }
+    return holders;
+  }
+
   CompletableFuture<List<MemberId>> awaitSaved(AttachmentId id) {
     return submitCall(
         (attachments, promise) -> {
-          List<MemberId> holders = attachments.findHolders(id);
+          List<MemberId> holders = findHolders(id);
           if (holders == null) {
             promise.setFailure(createUnknownException());
           } else if (holders.isEmpty()) {

@@ -211,18 +211,18 @@ public final class DefaultAttachments implements Attachments {
     AttachmentId id = parseId(reference);
     return futures.publishResult(
         host.submitCall(
-            (service, promise) ->
-                service.countStoredBytes(
-                    id,
-                    storedBytes -> {
-                      List<MemberId> holders = service.findHolders(id);
+            (service, promise) -> {
+              List<MemberId> holders = host.findHolders(id);
+              service.countStoredBytes(
+                  id,
+                  storedBytes ->
                       promise.setResult(
                           new AttachmentStatus(
                               id.size(),
                               storedBytes,
                               holders != null,
-                              holders == null ? List.of() : List.copyOf(holders)));
-                    })));
+                              holders == null ? List.of() : List.copyOf(holders))));
+            }));
   }
 
   @Override
