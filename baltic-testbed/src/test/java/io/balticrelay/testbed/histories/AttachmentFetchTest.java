@@ -138,7 +138,17 @@ class AttachmentFetchTest extends AttachmentFixture {
     assertThat(getContent(listBystanders(holders).get(0), reference)).isEqualTo(content);
 
     world.runFor(30_000);
+    // The last choice among the sources may be asked only for the chunks that the others lack.
+    List<Device> unawareHolders =
+        holders.stream().filter(holder -> getCounter(holder, "attachments_damaged") == 0).toList();
+    assertThat(unawareHolders).hasSizeLessThan(2);
     for (Device holder : holders) {
+      if (unawareHolders.contains(holder)) {
+        // The pass after its start finds the damage.
+        holder.closeProcess();
+        holder.bringOnline();
+        world.runFor(30_000);
+      }
       assertThat(listFiles(holder).get(0)).hasBinaryContent(intactFile);
     }
   }
