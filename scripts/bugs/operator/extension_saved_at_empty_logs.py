@@ -42,6 +42,7 @@ def run_scenario(lab: Lab) -> str:
         print(f"exit code {result.returncode}: {result.stderr}")
         if result.returncode == 0:
             break
+        time.sleep(5)  # The node recruits its holders meanwhile.
     if result.returncode != 0 and not IS_CONTROL:
         return f"set-retention exited with {result.returncode}"
     stop_nodes([node for node in lab.nodes if node.process is not None])
