@@ -93,18 +93,27 @@ class DurableSaveTest {
     }
   }
 
-  @Test
-  void recordIsWrittenWithoutItsHoldersOnceTheDiskHasSpace() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void delayedRecordCountsOnlyHoldersThatStayedLinked(boolean isHolderErased) throws IOException {
+    Device holder = world.devices.get(0);
     PostReceipt receipt = postMessage();
-    waitUntil(() -> getMessageCount(world.devices.get(0)) > 0);
+    waitUntil(() -> getMessageCount(holder) > 0);
     author.setWriteFault(WriteFault.FULL);
     world.runFor(5_000);
     assertThat(receipt.saved()).isNotDone();
-    author.setDisconnected(true);
+    if (isHolderErased) {
+      holder.closeProcess();
+      holder.replaceStore(false);
+      world.runFor(SETTLE_MILLIS);
+    }
 
     author.setWriteFault(WriteFault.NONE);
     world.runFor(2_000);
 
+    assertThat(receipt.saved().isDone()).isEqualTo(!isHolderErased);
+    holder.bringOnline();
+    world.runFor(SETTLE_MILLIS);
     assertThat(receipt.saved()).isCompleted();
   }
 

@@ -1,0 +1,7 @@
+# A post became `saved` by a holder that had been erased (fixed)
+
+- **Found by:** A tester (a model), with `record/delayed_record_counts_erased_holder`.
+- **Showed as:** After a write error in `outbox`, the post turned `saved` 10 s after the erasure. Release 0.2.0 kept it `stored`.
+- **Cause:** A batch that waited for its record kept a copy of its holders, which a closed link did not change.
+- **Fix:** Before a failed record is written again, a batch that has lost a holder collects acknowledgements again.
+- **Test:** `DurableSaveTest`. It replaces a test that required the save after a disconnect.
