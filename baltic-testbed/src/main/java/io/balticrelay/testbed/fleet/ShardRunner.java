@@ -156,13 +156,11 @@ final class ShardRunner {
         && plan.workload().getDevices().get(event.device()).isPublic();
   }
 
-  /** Tells every local device if {@code event} silences, kills or returns a public device. */
+  /** Tells every local device if {@code event} starts or ends the silence of a public device. */
   private void updateVanishedDevices(Event.DeviceEvent event) {
-    boolean isVanished =
-        event instanceof Event.Offline offline
-            && (offline.mode() == Event.OfflineMode.SILENT
-                || offline.mode() == Event.OfflineMode.KILL);
-    if (isVanished ? vanishedDevices.add(event.device()) : vanishedDevices.remove(event.device())) {
+    boolean isSilent =
+        event instanceof Event.Offline offline && offline.mode() == Event.OfflineMode.SILENT;
+    if (isSilent ? vanishedDevices.add(event.device()) : vanishedDevices.remove(event.device())) {
       AddressSet addresses =
           AddressSet.copyOf(plan.layout().getAddresses(List.copyOf(vanishedDevices)));
       devices
