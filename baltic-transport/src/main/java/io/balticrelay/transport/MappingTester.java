@@ -1,5 +1,6 @@
 package io.balticrelay.transport;
 
+import io.balticrelay.protocol.link.RateLimiter;
 import io.balticrelay.protocol.port.MappingState;
 import io.balticrelay.protocol.port.UplinkStatus;
 import io.balticrelay.transport.packet.BindingPacket;
@@ -32,6 +33,9 @@ final class MappingTester {
   private static final long OVERLOAD_MEMORY_MICROS = 20_000_000;
   private static final long OVERLOAD_INTERVAL_MICROS = 4_000_000;
 
+  /** Half of the joins that a contact admits, so that devices without links keep the rest. */
+  private static final int DIALS_PER_SECOND = 50;
+
   private enum Step {
     /** The new socket sends its only packets, and learns its external port. */
     OPEN,
@@ -43,6 +47,7 @@ final class MappingTester {
 
   private final PacedTransport transport;
   private final Map<Long, Test> testsById = new HashMap<>();
+  private final RateLimiter dialLimiter = new RateLimiter(DIALS_PER_SECOND, 2 * DIALS_PER_SECOND);
   private long overloadEndMicros;
   private long responseMicros;
 
@@ -87,7 +92,7 @@ final class MappingTester {
 
   /**
    * A response to a member that redials a silent contact draws its whole handshake. Those of all
-   * members would keep an overloaded contact silent, so it answers few.
+   * members would overload a contact that has returned, and keep an overloaded one silent.
    */
   private boolean admitDial() {
     long nowMicros = transport.network.getTimeMicros();
@@ -96,7 +101,8 @@ final class MappingTester {
         || uplink.queueMillis() >= OVERLOAD_QUEUE_MILLIS) {
       overloadEndMicros = nowMicros + OVERLOAD_MEMORY_MICROS;
     }
-    if (nowMicros < overloadEndMicros && nowMicros < responseMicros + OVERLOAD_INTERVAL_MICROS) {
+    if ((nowMicros < overloadEndMicros && nowMicros < responseMicros + OVERLOAD_INTERVAL_MICROS)
+        || !dialLimiter.tryAcquire(nowMicros / 1000, true)) {
       return false;
     }
     responseMicros = nowMicros;

@@ -97,7 +97,7 @@ public final class Connectivity implements FrameDispatcher.ConnectionHandler {
     invites = new Invites(self, sessions, tickets, paths, isBlocked);
     client =
         new ContactClient(self, sessions, dispatcher, directory, exchange, paths, dialer, listener);
-    search = new ContactSearch(self, directory, client);
+    search = new ContactSearch(self, sessions, directory, client);
     service = new ContactService(self, sessions, dispatcher, exchange, tickets, listener);
     lanEntry = new LanEntry(self, sessions, directory);
     dispatcher.setConnectionHandler(this);
@@ -125,6 +125,7 @@ public final class Connectivity implements FrameDispatcher.ConnectionHandler {
     prober.onNetworkChanged();
     exchange.onNetworkChanged();
     dialer.clearFailures();
+    search.onNetworkChanged();
     client.restartEntry(isOnline);
   }
 
@@ -192,7 +193,7 @@ public final class Connectivity implements FrameDispatcher.ConnectionHandler {
 
   /** Adds a contact to the configured ones, until the process ends. */
   public void addContact(InetSocketAddress address) {
-    if (directory.addConfigured(address, true)) {
+    if (directory.addConfigured(address)) {
       client.onContactAdded();
     }
   }

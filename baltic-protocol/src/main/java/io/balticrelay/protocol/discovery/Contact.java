@@ -11,6 +11,7 @@ import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One entry of the {@link ContactDirectory}, and the state of its dials. */
@@ -51,8 +52,17 @@ final class Contact {
 
   long nextLanDialMillis;
 
-  /** Whether this configured address has been added after the start, as by a name's lookup. */
-  boolean isAddedLater;
+  /** When this LAN contact's announcement was last reported. */
+  long announceMillis = Long.MIN_VALUE / 2;
+
+  /** The directories' roots in its latest reply. */
+  Set<MemberId> roots = Set.of();
+
+  /** Whether this contact, if it is configured, is dialed until it reports this member's roots. */
+  boolean needsComparison;
+
+  /** Whether a root reported this contact as silent at the last round of {@link ContactSearch}. */
+  boolean isReported;
 
   /** The backoff of {@link ContactSearch} while this contact replies. */
   int searchCount;
@@ -124,6 +134,11 @@ final class Contact {
   /** Returns whether the latest dial that has ended, or is overdue, has had no reply. */
   boolean isSilent() {
     return failure != null && failure != NetworkProblem.Cause.CONTACT_OVERLOADED;
+  }
+
+  void restartSearchBackoff() {
+    searchCount = 0;
+    nextSearchMillis = 0;
   }
 
   void restartLanBackoff() {

@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,7 +49,7 @@ final class ContactDirectory {
             self,
             STATE_KEY,
             writer -> writer.writeList(listPersistentContacts(), Contact::writeTo));
-    configured.forEach(address -> addConfigured(address, false));
+    configured.forEach(this::addConfigured);
     List<Contact> stored =
         StoredValue.readVersioned(
             self.getStore(),
@@ -93,7 +94,19 @@ final class ContactDirectory {
       }
     }
     contacts.addAll(unidentified.values());
+    contacts.removeIf(this::isSelf);
     return contacts;
+  }
+
+  /** Returns the configured addresses at which this member itself has last answered. */
+  List<Contact> getOwnContacts() {
+    List<Contact> contacts = new ArrayList<>(configuredContacts.values());
+    contacts.removeIf(contact -> !isSelf(contact));
+    return contacts;
+  }
+
+  private boolean isSelf(Contact contact) {
+    return self.getId().equals(contact.member);
   }
 
   /** Returns the contacts on the LANs that this device is on now. */
@@ -129,11 +142,21 @@ final class ContactDirectory {
   }
 
   /** Adds a configured address. Returns whether it is new. */
-  boolean addConfigured(InetSocketAddress address, boolean isAddedLater) {
+  boolean addConfigured(InetSocketAddress address) {
+    return configuredContacts.putIfAbsent(address, createConfigured(address)) == null;
+  }
+
+  private static Contact createConfigured(InetSocketAddress address) {
     Contact contact = new Contact(null, false);
     contact.addresses.add(address);
-    contact.isAddedLater = isAddedLater;
-    return configuredContacts.putIfAbsent(address, contact) == null;
+    contact.needsComparison = true;
+    return contact;
+  }
+
+  /** Takes {@code address} from {@code contact}. If it is configured, it counts as never dialed. */
+  private boolean releaseAddress(Contact contact, InetSocketAddress address) {
+    configuredContacts.replace(address, createConfigured(address));
+    return contact.addresses.remove(address);
   }
 
   /** Removes a configured address. A public member that is known at it keeps its entry. */
@@ -154,6 +177,8 @@ final class ContactDirectory {
     Contact contact = lanContacts.computeIfAbsent(address, unused -> new Contact(null, true));
     contact.addFirstAddress(address);
     contact.failureCount = 0;
+    contact.announceMillis = self.getTimeMillis();
+    contact.roots = Set.of();
     contact.restartLanBackoff();
     evictExcess(lanContacts.values(), LAN_CAPACITY, contact);
     return true;
@@ -200,6 +225,14 @@ final class ContactDirectory {
     ContactRecord record = entry.record();
     boolean isKnown = publicContacts.containsKey(record.member());
     Contact contact = publicContacts.computeIfAbsent(record.member(), id -> new Contact(id, false));
+    if (contact.record != null) {
+      for (InetSocketAddress address : contact.record.addresses()) {
+        // Another member may have the address now, as after the move of a floating IP address.
+        if (!record.addresses().contains(address) && configuredContacts.containsKey(address)) {
+          releaseAddress(contact, address);
+        }
+      }
+    }
     // This device may reach the contact at an address that the contact does not know, as by NAT64.
     int keptCount =
         contact.isVerified && !record.addresses().isEmpty()
@@ -244,11 +277,10 @@ final class ContactDirectory {
         contact.member != null && contact.equals(publicContacts.get(contact.member));
     if (!isKeyedByMember) {
       contact.member = member;
-    } else if (!member.equals(contact.member) && contact.addresses.remove(address)) {
+    } else if (!member.equals(contact.member) && releaseAddress(contact, address)) {
       changeCount++;
     }
     if (member.equals(self.getId())) {
-      configuredContacts.remove(address);
       lanContacts.remove(address);
     }
   }

@@ -1,8 +1,10 @@
 package io.balticrelay.protocol.membership;
 
+import io.balticrelay.protocol.discovery.Component;
 import io.balticrelay.protocol.discovery.ContactClient;
 import io.balticrelay.protocol.discovery.ContactSearch;
 import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.link.LocalMember;
 import io.balticrelay.protocol.overlay.PeerDescriptor;
 import java.net.InetSocketAddress;
@@ -68,7 +70,34 @@ final class ContactProber {
     Set<InetSocketAddress> reportedAddresses = new HashSet<>();
     Scopes.DIRECTORIES.forEach(
         scope -> reportedAddresses.addAll(election.getSilentContacts(scope)));
-    contactSearch.dialSilentContacts(reportedAddresses);
+    contactSearch.dialContacts(reportedAddresses, this::describeComponent);
+  }
+
+  private Component describeComponent() {
+    Set<MemberId> rootIds = new HashSet<>();
+    if (Scopes.DIRECTORIES.stream().allMatch(roots::isComparable)) {
+      Scopes.DIRECTORIES.forEach(scope -> rootIds.add(election.getRoot(scope)));
+    }
+    Set<MemberId> nearMembers = new HashSet<>();
+    for (ActiveLink link : activeView.getLinks()) {
+      if (!link.isSuspected()) {
+        nearMembers.add(link.getPeer());
+        passiveView.getNeighborView(link.session).forEach(member -> nearMembers.add(member.id()));
+      }
+    }
+    return new Component(rootIds, nearMembers);
+  }
+
+  void onRootList(MemberId contact, RootList list) {
+    Set<MemberId> rootIds = new HashSet<>();
+    list.rootsByScope()
+        .forEach(
+            (scope, root) -> {
+              if (Scopes.isDirectory(scope)) {
+                rootIds.add(root);
+              }
+            });
+    contactSearch.recordRoots(contact, rootIds);
   }
 
   private void probeContacts(Set<ChannelId> carriedChannels) {

@@ -344,6 +344,7 @@ final class PartitionRepair {
   }
 
   void onRootList(Session contact, RootList list) {
+    prober.onRootList(contact.getPeer(), list);
     if (!contact.isInitiator() || !activeView.hasAliveLink(Scopes.MEMBERSHIP)) {
       return;
     }

@@ -64,7 +64,8 @@ class RootElectionTest {
 
   @Test
   void deadRootIsReplacedWithFewMerges() {
-    int seedCount = 6;
+    // The count of one seed has a mean of 3.7 and a standard deviation of 1.3.
+    int seedCount = 60;
     long mergeCount = 0;
     for (int seed = 1; seed <= seedCount; seed++) {
       TestNetwork fleet = new TestNetwork(seed);

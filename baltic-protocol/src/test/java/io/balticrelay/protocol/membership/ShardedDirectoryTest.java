@@ -7,10 +7,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.signaling.Refusal;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -59,13 +62,27 @@ class ShardedDirectoryTest {
 
   @Test
   void settlesEachFollowerAfterItVisitsTheArchiveInAnyShard() {
+    Set<MemberId> staleRouteUsers = new HashSet<>();
+    network.frameFilter =
+        network.frameFilter.and(
+            (sender, frame) -> {
+              if (frame instanceof Refusal refusal && refusal.reason() == Refusal.Reason.NO_ROUTE) {
+                staleRouteUsers.add(refusal.target());
+              }
+              return true;
+            });
     for (int index = 0; index < CREW_COUNT; index++) {
       TestMember follower = members.get(index);
       TestMember holder = archivers.get(index % archivers.size());
       ChannelId channel = ChannelId.fromName(holder.id + "-" + index);
       follower.membership.setCarriedChannels(List.of(channel));
 
-      network.runUntil(() -> follower.membership.isSettled(channel), 5000);
+      staleRouteUsers.clear();
+      network.runUntil(
+          () -> follower.membership.isSettled(channel) || staleRouteUsers.contains(follower.id),
+          5000);
+      // A route over a released link is stale until the holder's refresh, at most 16.5 s later.
+      network.runUntil(() -> follower.membership.isSettled(channel), 20_000);
 
       assertThat(follower.getPeers()).contains(holder.id);
     }

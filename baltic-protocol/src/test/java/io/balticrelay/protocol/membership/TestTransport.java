@@ -40,6 +40,7 @@ final class TestTransport implements StubTransport {
   /** Whether every relayed path counts as a tunnel. */
   boolean reportsTunnels;
 
+  int silentDialCount;
   int socketPunchCount;
   boolean isNatFull;
 
@@ -116,6 +117,12 @@ final class TestTransport implements StubTransport {
           }
         });
     return dialer;
+  }
+
+  @Override
+  public Connection dialSilentContact(List<Candidate> candidates) {
+    silentDialCount++;
+    return dialContact(candidates);
   }
 
   @Override

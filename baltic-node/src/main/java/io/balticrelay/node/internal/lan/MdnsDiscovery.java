@@ -24,9 +24,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.UUID;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -50,7 +48,6 @@ final class MdnsDiscovery implements LanDiscovery {
   private static final int MAX_MESSAGE_BYTES = 9000;
   private static final int TTL_SECONDS = 120;
   private static final int MIN_ANSWER_INTERVAL_MILLIS = 2000;
-  private static final int MAX_REPORTED_COUNT = 1024;
 
   private final int mdnsPort;
   private final BooleanSupplier isIsolated;
@@ -158,8 +155,7 @@ final class MdnsDiscovery implements LanDiscovery {
     private final String label;
     private final InetSocketAddress group;
 
-    /** The names and addresses that have been reported; each node repeats its own. */
-    private final Set<String> reportedKeys = ConcurrentHashMap.newKeySet();
+    private final RepeatFilter repeats = new RepeatFilter();
 
     private @Nullable DatagramChannel channel;
     private int interfaceIndex = -1;
@@ -275,9 +271,6 @@ final class MdnsDiscovery implements LanDiscovery {
       if (message == null) {
         return false;
       }
-      if (reportedKeys.size() > MAX_REPORTED_COUNT) {
-        reportedKeys.clear();
-      }
       InetAddress host = selectHost(packet.getAddress(), message, device.getInterfaceAddresses());
       message
           .portsByInstance()
@@ -285,7 +278,8 @@ final class MdnsDiscovery implements LanDiscovery {
               (instance, port) -> {
                 if (port != 0
                     && !instance.startsWith(label)
-                    && (reportedKeys.add(instance + host + port) || isIsolated.getAsBoolean())) {
+                    && (repeats.recordAnnouncement(instance + host + port, System.nanoTime())
+                        || isIsolated.getAsBoolean())) {
                   onFound.accept(new InetSocketAddress(host, port));
                 }
               });
