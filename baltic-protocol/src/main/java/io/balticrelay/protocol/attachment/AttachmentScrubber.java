@@ -11,7 +11,6 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Queue;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Verifies the own and pinned attachments in turn, so that damage is repaired while intact copies
@@ -20,7 +19,7 @@ import java.util.concurrent.TimeUnit;
  */
 final class AttachmentScrubber {
   private static final String KEY = "attachment-scrub";
-  private static final long DAY_MILLIS = TimeUnit.DAYS.toMillis(1);
+  private static final long DAY_MILLIS = 24 * 3_600_000L;
 
   // A pass takes a day for each 256 MiB, and from 1 to 30 days.
   private static final long BYTES_PER_DAY = 256 << 20;
