@@ -7,8 +7,10 @@ import static io.balticrelay.protocol.overlay.NatType.PUBLIC;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.balticrelay.protocol.discovery.ContactList;
+import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.signaling.Answer;
 import io.balticrelay.protocol.signaling.Offer;
+import io.balticrelay.testing.ExpectedFailure;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -161,20 +163,36 @@ class ContactComparisonTest {
 
   @Test
   void smallComponentMergesThroughALearnedContactWhileOthersReply() {
+    assertMergeThroughLearnedContact(0);
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "the roots of a large component do not report a silent contact that is only learned",
+      failurePattern = "expected: 1 but was: 2")
+  void largeComponentMergesThroughALearnedContactWhileOthersReply() {
+    assertMergeThroughLearnedContact(100);
+  }
+
+  private void assertMergeThroughLearnedContact(int laptopCount) {
     TestMember remote = network.addMember(PUBLIC, LAPTOP, "crew");
     network.addMembers(12, PUBLIC, LAPTOP, "crew");
+    network.addMembers(laptopCount, CONE, LAPTOP, "crew");
     List<TestMember> phones = network.addMembers(6, CONE, PHONE, "crew");
     network.runFor(60_000);
     network.members.forEach(member -> member.membership.removeContact(remote.address));
     remote.partition = 1;
     network.runFor(100_000);
-    // The public members dial all contacts, so only a phone gets a route.
+    // The public members dial all contacts, so only a phone that is no backup prober gets a route.
+    List<MemberId> roots =
+        Scopes.DIRECTORIES.stream().map(phones.get(0).membership::getRoot).toList();
     TestMember phone =
         phones.stream()
             .filter(
                 each ->
-                    each.getPeers().stream()
-                        .anyMatch(peer -> network.findMember(peer).natType == PUBLIC))
+                    each.getPeers().stream().noneMatch(roots::contains)
+                        || each.getPeers().stream()
+                            .anyMatch(peer -> network.findMember(peer).natType == PUBLIC))
             .findFirst()
             .orElseThrow();
 
