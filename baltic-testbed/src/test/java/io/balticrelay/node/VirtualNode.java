@@ -41,6 +41,8 @@ public final class VirtualNode {
   private final VirtualThreads threads;
   private NodeEngine engine;
   private BalticNode node;
+  private long clockReadMicros;
+  private long clockOffsetMicros;
 
   /**
    * Starts the node of {@code builder}. {@code seed} also selects its segment size and disk speed.
@@ -98,7 +100,7 @@ public final class VirtualNode {
     DefaultNodeBuilder settings = (DefaultNodeBuilder) builder;
     settings
         .setThreads(threads.createNodeThreads())
-        .setMonotonicClock(() -> 1000 * process.getClockMicros())
+        .setMonotonicClock(() -> 1000 * (process.getClockMicros() + advanceClockOffset()))
         .setLanDiscovery(LanDiscovery.DISABLED);
     settings.environment =
         new NodeEnvironment() {
@@ -150,6 +152,16 @@ public final class VirtualNode {
             throw new UncheckedIOException(e);
           }
         });
+  }
+
+  private long advanceClockOffset() {
+    clockOffsetMicros += clockReadMicros;
+    return clockOffsetMicros;
+  }
+
+  /** Advances the monotonic clock at each reading, as time passes within a real task. */
+  public void setClockReadMicros(long clockReadMicros) {
+    this.clockReadMicros = clockReadMicros;
   }
 
   public BalticNode getNode() {

@@ -126,7 +126,8 @@ final class Placement {
     } else if (delegate == null) {
       setDelegate(selectDelegate());
     }
-    if (delegate != null && nowMillis >= nextRequestMillis) {
+    // A new delegate has been selected after nowMillis, and becomes a candidate with its request.
+    if (delegate != null && Math.max(nowMillis, progressMillis) >= nextRequestMillis) {
       nextRequestMillis = nowMillis + REFRESH_MILLIS;
       sendRequest(delegate);
     }

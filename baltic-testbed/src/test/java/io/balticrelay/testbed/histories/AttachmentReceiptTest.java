@@ -65,4 +65,23 @@ class AttachmentReceiptTest extends AttachmentHoldersFixture {
     world.frameRewriters.clear();
     assertThat(awaitHolders(reference)).doesNotContain(signer);
   }
+
+  @Test
+  void savesAfterALinkClosesRightAfterItsSelection() throws IOException {
+    startDevices(4);
+    author.setDisconnected(true);
+    String reference = putContent(createContent(PHOTO_BYTES));
+    author.setDisconnected(false);
+    runUntil(() -> !world.awaitResult(author.getNode().getStatus()).links().isEmpty());
+    // One poll of the placements selects a delegate in this second.
+    author.getVirtualNode().setClockReadMicros(1_000);
+    world.runFor(1_000);
+    author.getVirtualNode().setClockReadMicros(0);
+    author.setDisconnected(true);
+    world.runFor(3_000);
+
+    author.setDisconnected(false);
+
+    assertThat(awaitHolders(reference)).hasSize(3);
+  }
 }
