@@ -130,6 +130,19 @@ final class DeviceTap implements TrafficTap {
   }
 
   @Override
+  public void onPacket(boolean isTcp) {
+    if (cpuBudget != null) {
+      cpuBudget.chargePacket(isTcp);
+    }
+  }
+
+  void onTick() {
+    if (cpuBudget != null) {
+      cpuBudget.chargeTick();
+    }
+  }
+
+  @Override
   public void onHandshakeCompleted() {
     if (cpuBudget != null) {
       cpuBudget.chargeConnection();

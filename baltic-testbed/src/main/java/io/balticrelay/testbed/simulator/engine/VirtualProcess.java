@@ -25,6 +25,7 @@ public final class VirtualProcess implements Scheduler {
   private long lastEventMicros = -1;
   private long wakeUpCount;
   private long bootWallTimeMillis;
+  private Runnable wakeUpListener = () -> {};
 
   /** Creates a process whose monotonic clock now shows {@code initialTimeMillis}. */
   public VirtualProcess(EventLoop loop, long initialTimeMillis) {
@@ -79,9 +80,17 @@ public final class VirtualProcess implements Scheduler {
     if (!isAlive || isFrozen()) {
       return false;
     }
-    wakeUpCount += loop.getTimeMicros() == lastEventMicros ? 0 : 1;
-    lastEventMicros = loop.getTimeMicros();
+    if (loop.getTimeMicros() != lastEventMicros) {
+      wakeUpCount++;
+      lastEventMicros = loop.getTimeMicros();
+      wakeUpListener.run();
+    }
     return true;
+  }
+
+  /** Calls {@code listener} before the first event of each instant. */
+  public void setWakeUpListener(Runnable listener) {
+    wakeUpListener = listener;
   }
 
   /** Returns the number of distinct instants at which the process has run. */

@@ -31,14 +31,16 @@ final class HostNetwork implements Network, SimulatedTcpStream.Listener {
   PacedTransport transport;
 
   private final Host host;
+  private final TrafficTap tap;
   private final UdpSocket mainSocket;
   private final Map<SimulatedTcpStream, TcpSocket> tcpSockets = new HashMap<>();
   private final List<Packet> train = new ArrayList<>();
   private TrainSocket trainSocket;
   private InetSocketAddress trainRecipient;
 
-  HostNetwork(Host host, VirtualProcess process) {
+  HostNetwork(Host host, VirtualProcess process, TrafficTap tap) {
     this.host = host;
+    this.tap = tap;
     this.process = process;
     mainSocket = new UdpSocket(Host.LISTEN_PORT);
     trainSocket = mainSocket;
@@ -142,6 +144,7 @@ final class HostNetwork implements Network, SimulatedTcpStream.Listener {
       Packet[] packets, int lostMask, Socket socket, InetSocketAddress source) {
     for (int index = 0; index < packets.length; index++) {
       if ((lostMask & (1 << index)) == 0) {
+        tap.onPacket(socket.isTcp());
         transport.receivePacket(packets[index], socket, source);
       }
     }
@@ -164,6 +167,7 @@ final class HostNetwork implements Network, SimulatedTcpStream.Listener {
               || packet.getByteCount() != train.get(0).getByteCount())) {
         flushSockets();
       }
+      tap.onPacket(isTcp());
       trainSocket = this;
       trainRecipient = recipient;
       train.add(packet);

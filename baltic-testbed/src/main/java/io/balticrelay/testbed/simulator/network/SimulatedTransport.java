@@ -22,7 +22,11 @@ public final class SimulatedTransport extends PacedTransport {
 
   /** Binds the host's listening UDP and TCP ports. */
   public SimulatedTransport(Host host, VirtualProcess process, MemberId member, TrafficTap tap) {
-    this(new HostNetwork(host, process), new PlaintextSecurity(member, host.random), member, tap);
+    this(
+        new HostNetwork(host, process, tap),
+        new PlaintextSecurity(member, host.random),
+        member,
+        tap);
   }
 
   private SimulatedTransport(

@@ -18,4 +18,7 @@ public interface TrafficTap {
   void onConnectionEvent(@Nullable MemberId peer, Supplier<String> description);
 
   default void onHandshakeCompleted() {}
+
+  /** Reports a packet that the process sends or reads. */
+  default void onPacket(boolean isTcp) {}
 }
