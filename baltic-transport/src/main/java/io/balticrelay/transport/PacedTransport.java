@@ -184,7 +184,11 @@ public abstract class PacedTransport implements Transport {
   @Override
   public final int takeInboundLossPercent() {
     int lossPercent = InboundLoss.takePercent(connections.getAll());
-    return stalls.hasLongStallSince(network.getTimeMicros() - STALL_LOSS_MICROS) ? 0 : lossPercent;
+    return hasJustStalled(network.getTimeMicros()) ? 0 : lossPercent;
+  }
+
+  final boolean hasJustStalled(long nowMicros) {
+    return stalls.hasLongStallSince(nowMicros - STALL_LOSS_MICROS);
   }
 
   @Override

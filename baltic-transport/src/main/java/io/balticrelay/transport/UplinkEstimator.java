@@ -105,6 +105,7 @@ final class UplinkEstimator {
     long queueMicros = Long.MAX_VALUE;
     int measuredCount;
     int lossyCount;
+    int stalledPeerCount;
   }
 
   /** {@code connections} is a live view. */
@@ -186,6 +187,10 @@ final class UplinkEstimator {
     }
     boolean isSaturated = saturatedCount >= (rateLimit > 0 ? 1 : 2);
     updateLimit(isSaturated, nowMicros);
+    if (nowMicros - saturatedMicros <= STALLED_CAPACITY_EXPIRY_MICROS
+        && 2 * sample.stalledPeerCount > sample.measuredCount) {
+      capacityExpiryMicros = STALLED_CAPACITY_EXPIRY_MICROS;
+    }
 
     long waitMicros =
         rateLimit == 0
@@ -236,6 +241,7 @@ final class UplinkEstimator {
       if (isMeasured && !isIgnored) {
         sample.measuredCount++;
         sample.lossyCount += 8 * lostBytes > deliveredBytes ? 1 : 0;
+        sample.stalledPeerCount += sender.isPeerStalled() ? 1 : 0;
         sample.lostBytes += lostBytes;
         delays.add(roundTrip.getOutboundQueueMicros());
         if (queueMicros < SATURATED_QUEUE_MICROS / 2) {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.balticrelay.protocol.wire.Lane;
 import io.balticrelay.testing.ExpectedFailure;
 import java.nio.ByteBuffer;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -22,8 +21,7 @@ class StalledUplinkTest {
   private final VirtualHost sender = transfer.senders.get(0);
 
   /** Stalls every peer until the sender has measured a capacity. */
-  @BeforeEach
-  void stallPeers() {
+  private void stallPeers() {
     transfer.receivers.forEach(peer -> transfer.connections.add(sender.dialContact(peer)));
     transfer.clock.runFor(5_000);
     sendFrames(2_000, 1);
@@ -43,6 +41,7 @@ class StalledUplinkTest {
   @ParameterizedTest
   @ValueSource(ints = {200, 4_000})
   void capacityExpiresAfterAStallThatNoConnectionNotices(int stallMillis) {
+    stallPeers();
     transfer.clock.runFor(600);
     sender.stallTimers(stallMillis);
     transfer.clock.runFor(stallMillis);
@@ -54,17 +53,32 @@ class StalledUplinkTest {
 
   @Test
   void capacityExpiresOnceTheUplinkCarriesFarMoreWithoutAQueue() {
+    stallPeers();
     sendFrames(1_000, 1);
     sendFrames(5_000, 4);
 
     assertThat(getCapacity()).isZero();
   }
 
+  /** A peer that sends has timers, whose lateness it reports in its acknowledgements. */
+  @Test
+  void capacityExpiresAfterStallsThatThePeersReport() {
+    TestFrame reply = new TestFrame(Lane.LIVE, ByteBuffer.allocate(20));
+    transfer.receivers.forEach(
+        peer -> peer.frameHandler = (connection, frame) -> connection.sendFrame(reply));
+    stallPeers();
+
+    sendFrames(5_000, 1);
+
+    assertThat(getCapacity()).isZero();
+  }
+
   @Test
   @ExpectedFailure(
-      bug = "A sender that never stalls takes the stalls of its peers for its own queue",
+      bug = "A sender takes the stalls of peers that have no timer running for its own queue",
       failurePattern = "expected: 0L")
   void capacityExpiresAfterStallsOfThePeersAlone() {
+    stallPeers();
     sendFrames(5_000, 1);
 
     assertThat(getCapacity()).isZero();

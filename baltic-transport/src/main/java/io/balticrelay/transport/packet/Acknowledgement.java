@@ -11,7 +11,8 @@ import java.io.IOException;
  * @param delayMicros the time since the highest ack-eliciting packet arrived
  * @param arrivalMillis the low 16 bits of the receiver's clock at that arrival
  * @param sourceCount the connections from which the receiver is taking bulk data, from 1 to 8
- * @param queueMillis the standing queue of the receiver's own bulk data on this path, or -1
+ * @param queueMillis the standing queue of the receiver's own bulk data on this path; without such
+ *     data -1, or {@link #STALLED_RECEIVER}
  * @param ranges the highest and the lowest number of each range, in descending order
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared or modified.
@@ -19,6 +20,12 @@ public record Acknowledgement(
     long delayMicros, short arrivalMillis, int sourceCount, int queueMillis, long[] ranges) {
   public static final int MAX_RANGE_COUNT = 32;
   public static final int MAX_SOURCE_COUNT = 8;
+
+  /**
+   * Says that the receiver's process has just stalled, so that {@code arrivalMillis} may be late.
+   * Release 0.2.0 reads it as an upper bound of a queue, which is too high to have an effect.
+   */
+  public static final int STALLED_RECEIVER = 16_383;
 
   int getByteCount() {
     int byteCount = CodedOutputStream.computeUInt64SizeNoTag(delayMicros << 1) + Short.BYTES + 1;
