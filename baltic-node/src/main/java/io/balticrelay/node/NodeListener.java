@@ -8,7 +8,7 @@ public interface NodeListener {
   /** Reports that the node went offline, is looking for its first link, or has a link. */
   default void onStateChanged(Membership.State state) {}
 
-  /** Reports a link that entered the active view, or whose shared channels changed. */
+  /** Reports a link on which the first frame has arrived, or whose shared channels changed. */
   default void onLinkUp(Membership.LinkStatus link) {}
 
   /** Reports that the link to {@code peer} left the active view. */

@@ -20,6 +20,9 @@ final class Path {
   /** Whether the packets use the stripes of {@link TcpPool} as well as {@link #socket}. */
   boolean isStriped;
 
+  /** Whether this TCP candidate is probed only after the UDP candidates have had their rounds. */
+  boolean isFallback;
+
   /** The secret that proves that the peer receives on this path. Never 0. */
   long challenge;
 

@@ -30,7 +30,8 @@ import org.slf4j.LoggerFactory;
 /** Event loops and sockets of the platform's best kind: epoll on Linux, NIO elsewhere. */
 public final class Sockets {
   private static final int SOCKET_BUFFER_BYTES = 4 << 20;
-  private static final ReusedReadBuffer READ_BUFFER = new ReusedReadBuffer(Epoll.isAvailable());
+  private static final ReusedReadBuffer READ_BUFFER =
+      new ReusedReadBuffer(Epoll.isAvailable(), System::nanoTime);
 
   private static final DatagramAllocator ALLOCATOR = new DatagramAllocator();
 

@@ -115,7 +115,7 @@ final class Placement {
 
   /** Replaces a delegate that has failed, and repeats the request. Call it once a second. */
   void updateDelegate() {
-    long nowMillis = context.getTimeMillis();
+    long nowMillis = context.getRunningMillis();
     dropStalledDelegate();
     if (delegate != null && !Links.isAlive(context, delegate)) {
       dropDelegate(0);
@@ -137,7 +137,7 @@ final class Placement {
   boolean dropStalledDelegate() {
     boolean isStalled =
         delegate != null
-            && context.getTimeMillis() - progressMillis
+            && context.getRunningMillis() - progressMillis
                 > (long) PROGRESS_TIMEOUT_MILLIS * holderCount;
     if (isStalled) {
       dropDelegate(0);
@@ -148,7 +148,7 @@ final class Placement {
   private void setDelegate(@Nullable Link link) {
     delegate = link;
     delegateChunkCount = 0;
-    progressMillis = context.getTimeMillis();
+    progressMillis = context.getRunningMillis();
     nextRequestMillis = progressMillis;
   }
 
@@ -156,7 +156,7 @@ final class Placement {
   private @Nullable Link dropStaleReceipts() {
     for (Map.Entry<Link, Candidate> entry : candidates.entrySet()) {
       Candidate candidate = entry.getValue();
-      long ageMillis = context.getTimeMillis() - candidate.responseMillis;
+      long ageMillis = context.getRunningMillis() - candidate.responseMillis;
       List<Receipt> receipts = new ArrayList<>(candidate.receipts);
       receipts.removeIf(
           receipt ->
@@ -214,7 +214,7 @@ final class Placement {
     Candidate candidate = candidates.get(link);
     return isEligible(link.getId())
         && !link.getNeighbor().isSuspected()
-        && (candidate == null || candidate.retryMillis <= context.getTimeMillis())
+        && (candidate == null || candidate.retryMillis <= context.getRunningMillis())
         && listReceipts(link).stream()
             .noneMatch(receipt -> receipt.getHolderId().equals(link.getId()));
   }
@@ -223,7 +223,7 @@ final class Placement {
     Candidate candidate = Objects.requireNonNull(candidates.get(delegate));
     int backoffMillis =
         CANDIDATE_BACKOFF.getDelayMillis(++candidate.failureCount, context.getRandom());
-    candidate.retryMillis = context.getTimeMillis() + Math.max(retryMillis, backoffMillis);
+    candidate.retryMillis = context.getRunningMillis() + Math.max(retryMillis, backoffMillis);
     delegate = null;
   }
 
@@ -241,13 +241,13 @@ final class Placement {
       }
     }
     candidate.receipts = response.receipts();
-    candidate.responseMillis = context.getTimeMillis();
+    candidate.responseMillis = context.getRunningMillis();
     int chunkCount = Math.min(response.storedChunkCount(), holderCount * id.getChunkCount());
     if (link.equals(delegate) && response.retryMillis() > 0) {
       dropDelegate(response.retryMillis());
     } else if (link.equals(delegate) && chunkCount > delegateChunkCount) {
       delegateChunkCount = chunkCount;
-      progressMillis = context.getTimeMillis();
+      progressMillis = context.getRunningMillis();
     }
   }
 }

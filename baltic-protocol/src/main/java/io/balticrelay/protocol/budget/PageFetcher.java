@@ -144,7 +144,7 @@ public final class PageFetcher {
    * @param callback gets null if the device is offline, or if no peer has answered
    */
   public void fetchPage(PageQuery query, Consumer<@Nullable PeerPage> callback) {
-    long nowMillis = context.getTimeMillis();
+    long nowMillis = context.getRunningMillis();
     if (query.before() != null
         && nowMillis < continuationEndMillis
         && channel.countPeers(peer -> isSource(peer, true)) == 0) {
@@ -160,7 +160,7 @@ public final class PageFetcher {
   }
 
   private void advanceFetches() {
-    long nowMillis = context.getTimeMillis();
+    long nowMillis = context.getRunningMillis();
     new ArrayList<>(requests.keySet()).forEach(this::pollRequest);
     List<Read> failedReads = new ArrayList<>(0);
     int runningCount = 0;
@@ -190,7 +190,7 @@ public final class PageFetcher {
   /** Counts the bytes of incomplete frames as progress, and ends a silent request. */
   private void pollRequest(long requestId) {
     Request request = Objects.requireNonNull(requests.get(requestId));
-    long nowMillis = context.getTimeMillis();
+    long nowMillis = context.getRunningMillis();
     long previousBytes = request.pendingBulkBytes;
     if (request.hasEnded) {
       recordProgress(request); // Only the verification remains.
@@ -207,7 +207,7 @@ public final class PageFetcher {
   }
 
   private void recordProgress(Request request) {
-    long nowMillis = context.getTimeMillis();
+    long nowMillis = context.getRunningMillis();
     request.arrivalMillis = nowMillis;
     request.fetch.progressMillis = nowMillis;
     request.fetch.nextRequestMillis = nowMillis + HEDGE_MILLIS;
@@ -223,7 +223,7 @@ public final class PageFetcher {
   }
 
   private void sendRequest(Fetch fetch) {
-    long nowMillis = context.getTimeMillis();
+    long nowMillis = context.getRunningMillis();
     ChannelPeer peer = selectSource(fetch);
     if (peer == null) {
       context.getOverlay().requestLink(channel.getId());
@@ -248,7 +248,7 @@ public final class PageFetcher {
 
   /** Asks each peer before it asks any again. A metered one is spared while another may link. */
   private @Nullable ChannelPeer selectSource(Fetch fetch) {
-    long nowMillis = context.getTimeMillis();
+    long nowMillis = context.getRunningMillis();
     boolean acceptsAnyPeer = nowMillis - fetch.progressMillis >= HEDGE_MILLIS;
     fetch.requestMillisByPeer.keySet().removeIf(peer -> !peer.isOpen());
     fetch.meteredPeers.removeIf(peer -> !peer.isOpen());
@@ -302,7 +302,7 @@ public final class PageFetcher {
       failRequest(requestId);
       return;
     } else if (!response.ranges().isEmpty()) {
-      request.frameMillis = context.getTimeMillis();
+      request.frameMillis = context.getRunningMillis();
       recordProgress(request);
     }
     request.hasEnded = response.isLast();
@@ -353,7 +353,7 @@ public final class PageFetcher {
       recordProgress(request);
       removeFetch(fetch);
       if (!fetch.reads.isEmpty()) {
-        Fetch next = new Fetch(fetch.query, context.getTimeMillis());
+        Fetch next = new Fetch(fetch.query, context.getRunningMillis());
         next.reads.addAll(fetch.reads);
         fetches.put(next.query, next);
       }

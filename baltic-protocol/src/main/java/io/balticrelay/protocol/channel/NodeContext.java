@@ -56,6 +56,11 @@ public final class NodeContext extends PortContext {
     return overlay;
   }
 
+  @Override
+  public long getRunningMillis() {
+    return getTimeMillis() - overlay.getStalledMillis();
+  }
+
   /** Returns {@link Overlay#getLoadDelayMillis}. */
   public int getLoadDelayMillis() {
     return overlay.getLoadDelayMillis();

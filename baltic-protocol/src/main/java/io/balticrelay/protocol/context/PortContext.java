@@ -55,6 +55,12 @@ public abstract class PortContext {
     return ports.scheduler().getTimeMillis();
   }
 
+  /**
+   * Returns the clock of the timeouts that wait for a peer. It stands still while this process
+   * stalls, and so cannot read the peer's reply.
+   */
+  public abstract long getRunningMillis();
+
   public long getWallTimeMillis() {
     return ports.scheduler().getWallTimeMillis();
   }

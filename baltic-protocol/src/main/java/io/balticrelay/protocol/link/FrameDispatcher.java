@@ -107,6 +107,12 @@ public final class FrameDispatcher implements Transport.Listener {
       return;
     }
     session.getFailureDetector().recordFrame();
+    // The peer's end of a promoted connection may still be auxiliary, and sends greetings too.
+    if (session.isPromoted()
+        ? frame.getLane() != Lane.CONTROL && !(frame instanceof UnknownFrame)
+        : frame instanceof Hello) {
+      sessions.confirmLink(session);
+    }
     // The lane of an unknown frame is unknown too, so the limits of the control lane do not apply.
     if (!(frame instanceof UnknownFrame) && !dispatchFrame(session, frame)) {
       sessions.closeSession(session);

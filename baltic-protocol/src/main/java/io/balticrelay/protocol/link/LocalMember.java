@@ -31,6 +31,16 @@ public final class LocalMember extends PortContext {
     this.descriptor = new PeerDescriptor(getSelf(), deviceClass, NatType.CONE, List.of());
   }
 
+  @Override
+  public long getTimeMillis() {
+    return clock.readTimeMillis();
+  }
+
+  @Override
+  public long getRunningMillis() {
+    return clock.getRunningMillis();
+  }
+
   public CongestionMonitor getCongestion() {
     return congestion;
   }

@@ -42,6 +42,8 @@ public final class Session {
   private boolean isRetirementAcknowledged;
   private long idleDeadlineMillis;
   private long confirmationDeadlineMillis = Long.MAX_VALUE;
+  private boolean isPromoted;
+  private boolean isConfirmed;
   private boolean isPeerCongested;
   private int exitDistance = -1;
   private boolean isClosed;
@@ -73,8 +75,14 @@ public final class Session {
     return role;
   }
 
-  void setRole(Role role) {
-    this.role = role;
+  void promoteToLink() {
+    role = Role.LINK;
+    isPromoted = true;
+  }
+
+  /** Returns whether this link began as an auxiliary connection. */
+  boolean isPromoted() {
+    return isPromoted;
   }
 
   public boolean isInitiator() {
@@ -200,19 +208,23 @@ public final class Session {
     return role != Role.LINK && self.getTimeMillis() > idleDeadlineMillis;
   }
 
-  /** Ends the link at {@code deadlineMillis} unless {@link #confirmLink} comes first. */
+  /** Ends the link at {@code deadlineMillis} of the monotonic clock, unless it is confirmed. */
   public void awaitConfirmation(long deadlineMillis) {
     confirmationDeadlineMillis = deadlineMillis;
   }
 
-  /** Records that the peer has sent its view, as it does on every new link and nowhere else. */
-  public void confirmLink() {
-    confirmationDeadlineMillis = Long.MAX_VALUE;
+  /** Returns whether a frame has shown that this session is a link at the peer too. */
+  public boolean isConfirmed() {
+    return isConfirmed;
+  }
+
+  void markConfirmed() {
+    isConfirmed = true;
   }
 
   boolean isExpired() {
     return failureDetector.isExpired(self.getCongestion().isCongested())
-        || self.getTimeMillis() > confirmationDeadlineMillis;
+        || (!isConfirmed && self.getClock().getLastTickDueMillis() > confirmationDeadlineMillis);
   }
 
   public boolean isClosed() {

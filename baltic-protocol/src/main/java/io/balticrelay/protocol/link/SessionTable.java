@@ -28,6 +28,8 @@ public final class SessionTable {
   public interface Listener {
     default void onSessionOpened(Session session) {}
 
+    default void onLinkConfirmed(Session session) {}
+
     /** Reports a {@link Hello}; {@code previous} is the ticket's descriptor or an earlier one. */
     default void onDescriptorReceived(Session session, @Nullable PeerDescriptor previous) {}
 
@@ -115,8 +117,16 @@ public final class SessionTable {
   /** Turns an auxiliary connection into the link to its peer. */
   public void promoteSession(Session session) {
     auxiliaries.remove(session.getPeer(), session);
-    session.setRole(Session.Role.LINK);
+    session.promoteToLink();
     registerSession(session);
+  }
+
+  /** Records a frame that the peer sends only if {@code session} is a link at its end too. */
+  public void confirmLink(Session session) {
+    if (session.getRole() == Session.Role.LINK && !session.isConfirmed() && !session.isClosed()) {
+      session.markConfirmed();
+      notifyListeners(listener -> listener.onLinkConfirmed(session));
+    }
   }
 
   private void registerSession(Session session) {

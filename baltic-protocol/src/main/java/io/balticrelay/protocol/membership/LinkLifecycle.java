@@ -17,8 +17,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Takes each link from its opening to its end, and reports it. The application learns of it at
- * once, and the data plane once its ends have compared revocations.
+ * Takes each link from its opening to its end, and reports it. The application learns of it with
+ * the peer's first frame, and the data plane once its ends have compared revocations.
  */
 final class LinkLifecycle implements SessionTable.Listener, RevocationExchange.Listener {
   /** The rest of the membership. */
@@ -27,6 +27,8 @@ final class LinkLifecycle implements SessionTable.Listener, RevocationExchange.L
 
     /** Reports that a link has opened, has closed, or has other scopes. */
     void onViewChanged();
+
+    void onLinkConfirmed();
 
     void onLinkAnnounced(ActiveLink link);
   }
@@ -61,9 +63,23 @@ final class LinkLifecycle implements SessionTable.Listener, RevocationExchange.L
     activeView.addLink(link);
     listener.onViewChanged();
     heartbeats.sendHeartbeat(session, Heartbeat.Kind.UNSOLICITED);
-    application.onLinkUp(getStatus(link));
     access.getExchange().compareLink(link);
     return link;
+  }
+
+  @Override
+  public void onLinkConfirmed(Session session) {
+    ActiveLink link = activeView.findLink(session);
+    if (link != null) {
+      listener.onLinkConfirmed();
+      reportLink(link);
+    }
+  }
+
+  private void reportLink(ActiveLink link) {
+    if (link.session.isConfirmed()) {
+      application.onLinkUp(getStatus(link));
+    }
   }
 
   /** Reports the links whose shared channels this member's new descriptor changes. */
@@ -71,7 +87,7 @@ final class LinkLifecycle implements SessionTable.Listener, RevocationExchange.L
     for (ActiveLink link : activeView.getLinks()) {
       List<ChannelId> previous = getVisibleChannels(link);
       if (activeView.updateSharedChannels(link) && !previous.equals(getVisibleChannels(link))) {
-        application.onLinkUp(getStatus(link));
+        reportLink(link);
       }
     }
   }
@@ -104,7 +120,7 @@ final class LinkLifecycle implements SessionTable.Listener, RevocationExchange.L
       if (activeView.updateSharedChannels(link) || previous.natType() != peer.natType()) {
         link.retainScopes(peer);
         heartbeats.sendHeartbeat(session, Heartbeat.Kind.UNSOLICITED);
-        application.onLinkUp(getStatus(link));
+        reportLink(link);
         listener.onViewChanged();
       }
       if (link.isAnnounced) {
@@ -133,7 +149,9 @@ final class LinkLifecycle implements SessionTable.Listener, RevocationExchange.L
     }
     activeView.removeLink(link);
     access.getExchange().removeLink(link);
-    application.onLinkDown(link.getPeer());
+    if (session.isConfirmed()) {
+      application.onLinkDown(link.getPeer());
+    }
     listener.onViewChanged();
     if (!session.getFailureDetector().isUnconfirmed()) {
       // Other neighbors may list a dead peer until their next heartbeat.

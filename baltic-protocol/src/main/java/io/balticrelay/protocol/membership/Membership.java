@@ -127,7 +127,7 @@ public interface Membership {
   interface Listener {
     default void onStateChanged(State state) {}
 
-    /** Reports a link that entered the active view, or whose shared channels changed. */
+    /** Reports a link on which the first frame has arrived, or whose shared channels changed. */
     default void onLinkUp(LinkStatus link) {}
 
     default void onLinkDown(MemberId peer) {}

@@ -61,7 +61,7 @@ final class RevocationExchange {
   private final Map<Session, Comparison> comparisons = new LinkedHashMap<>();
   private @Nullable Comparison running;
   private final Timer pushTimer;
-  private long progressMillis;
+  private long progressRunningMillis;
   private long nextPushMillis = Long.MIN_VALUE;
 
   RevocationExchange(
@@ -88,7 +88,8 @@ final class RevocationExchange {
 
   /** Takes the newly revoked {@code members}; {@code sender} is null for the application's. */
   void onSetChanged(List<MemberId> members, @Nullable Session sender) {
-    progressMillis = self.getTimeMillis();
+    long nowMillis = self.getTimeMillis();
+    progressRunningMillis = self.getRunningMillis();
     for (Comparison comparison : comparisons.values()) {
       // Laptops push to each other, and compare with a phone that is ahead of them.
       if (comparison.isFinished
@@ -99,10 +100,10 @@ final class RevocationExchange {
         members.forEach(member -> comparison.unpushed.add(revocations.findRevocation(member)));
       }
     }
-    if (progressMillis >= nextPushMillis) {
+    if (nowMillis >= nextPushMillis) {
       pushRevocations();
     } else {
-      pushTimer.scheduleWithin(nextPushMillis - progressMillis);
+      pushTimer.scheduleWithin(nextPushMillis - nowMillis);
     }
     new ArrayList<>(comparisons.values()).forEach(Comparison::compareSummaries);
   }
@@ -127,7 +128,7 @@ final class RevocationExchange {
   void onTick() {
     for (Comparison comparison : new ArrayList<>(comparisons.values())) {
       if (!comparison.isFinished
-          && self.getTimeMillis() - Math.max(progressMillis, comparison.link.openMillis)
+          && self.getRunningMillis() - Math.max(progressRunningMillis, comparison.openRunningMillis)
               > COMPARISON_TIMEOUT_MILLIS) {
         sessions.closeSession(comparison.link.session);
       }
@@ -136,10 +137,10 @@ final class RevocationExchange {
   }
 
   private void startNextComparison() {
-    long nowMillis = self.getTimeMillis();
+    long runningMillis = self.getRunningMillis();
     if (running != null
         && running.getReconciler().isRunning()
-        && nowMillis - progressMillis < STALL_MILLIS) {
+        && runningMillis - progressRunningMillis < STALL_MILLIS) {
       return;
     }
     running = null;
@@ -149,7 +150,7 @@ final class RevocationExchange {
       }
     }
     if (running != null) {
-      progressMillis = nowMillis;
+      progressRunningMillis = runningMillis;
       running.start();
     }
   }
@@ -181,6 +182,7 @@ final class RevocationExchange {
   /** The comparisons on one link. Only the first one delays data. */
   private final class Comparison implements SetReconciler.Peer<Revocation> {
     private final ActiveLink link;
+    private final long openRunningMillis = self.getRunningMillis();
     private final List<Frame> bufferedFrames = new ArrayList<>(0);
     private final List<Revocation> unpushed = new ArrayList<>(0);
     private @Nullable SetReconciler<Revocation> reconciler;

@@ -272,6 +272,11 @@ public final class AntiEntropy implements ListingQueue.Host {
     sendStatuses();
   }
 
+  /** Returns whether a repeated comparison would take CPU time that the catch-up lacks. */
+  private boolean isCatchUpStarved() {
+    return channel.isExpectingBacklog() && context.getOverlay().isCpuLimited();
+  }
+
   private long getStatementHash() {
     return statements.summarizeItems(0, -1).hash();
   }
@@ -358,7 +363,8 @@ public final class AntiEntropy implements ListingQueue.Host {
       if (needsStatementComparison
           && !statementExchange.reconciler.isRequesting()
           && (statements.hasPrivateStatements()
-              || statementPacer.isComparisonAllowed(context.getTimeMillis()))) {
+              || (statementPacer.isComparisonAllowed(context.getTimeMillis())
+                  && !isCatchUpStarved()))) {
         needsStatementComparison = false;
         statementExchange.startComparison();
       }
@@ -429,7 +435,7 @@ public final class AntiEntropy implements ListingQueue.Host {
 
     void startComparisonIfDue() {
       if (!(isMatched && isCompared)
-          && context.getTimeMillis() >= dueMillis
+          && context.getRunningMillis() >= dueMillis
           && !peer.getLink().isLiveLaneFull()
           && !(isCompared && isCatchUpRunning())
           && !(hasAllItems && isDifferenceExpected())) {
@@ -476,7 +482,7 @@ public final class AntiEntropy implements ListingQueue.Host {
 
     void postponeComparison() {
       dueMillis =
-          context.getTimeMillis()
+          context.getRunningMillis()
               + COMPARISON_BACKOFF.getDelayMillis(comparisonCount + 1, context.getRandom());
     }
 

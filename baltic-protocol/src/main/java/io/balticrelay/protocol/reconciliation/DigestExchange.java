@@ -174,7 +174,7 @@ public final class DigestExchange {
   public void addPeer(ChannelPeer peer) {
     if (digest != null) {
       queriedPeers.add(peer);
-      queryDeadlineMillis = context.getTimeMillis() + RESPONSE_TIMEOUT_MILLIS;
+      queryDeadlineMillis = context.getRunningMillis() + RESPONSE_TIMEOUT_MILLIS;
       sendStep(new RelayPath(peer), Step.QUERY, summarizeState());
     }
   }
@@ -213,7 +213,7 @@ public final class DigestExchange {
     if (digest == null) {
       return;
     }
-    long nowMillis = context.getTimeMillis();
+    long nowMillis = context.getRunningMillis();
     if (nowMillis >= nextPollMillis) {
       nextPollMillis = nowMillis + POLL_INTERVAL_MILLIS;
       pushChange();
@@ -369,11 +369,11 @@ public final class DigestExchange {
     boolean isFirst = route.remainingMembers.isEmpty() && queriedPeers.remove(route.peer);
     if (isFirst && isCatchingUp) {
       if (awaitedSummaries.isEmpty()) {
-        busyStateDeadlineMillis = context.getTimeMillis() + BUSY_STATE_TIMEOUT_MILLIS;
+        busyStateDeadlineMillis = context.getRunningMillis() + BUSY_STATE_TIMEOUT_MILLIS;
       }
       awaitedSummaries.put(route, summary);
     }
-    long dueMillis = context.getTimeMillis() + (isLazy ? MISSING_TIMEOUT_MILLIS : 0);
+    long dueMillis = context.getRunningMillis() + (isLazy ? MISSING_TIMEOUT_MILLIS : 0);
     OfferedSummary previous = offers.get(route);
     if (previous != null || isFirst || offers.size() < MAX_OFFER_COUNT) {
       offers.put(
@@ -424,7 +424,7 @@ public final class DigestExchange {
   }
 
   private void advanceExchange() {
-    long nowMillis = context.getTimeMillis();
+    long nowMillis = context.getRunningMillis();
     OfferedSummary requested = requestedOffer;
     if (requested != null
         && (!requested.route.peer.isOpen()
@@ -496,7 +496,7 @@ public final class DigestExchange {
   }
 
   private void sendRequest(OfferedSummary offer, ByteString request) {
-    requestDeadlineMillis = context.getTimeMillis() + RESPONSE_TIMEOUT_MILLIS;
+    requestDeadlineMillis = context.getRunningMillis() + RESPONSE_TIMEOUT_MILLIS;
     sendStep(offer.route, Step.REQUEST, request);
   }
 

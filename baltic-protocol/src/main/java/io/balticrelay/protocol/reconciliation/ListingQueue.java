@@ -57,7 +57,7 @@ final class ListingQueue {
   void advanceQueue() {
     while (!waitingPeers.isEmpty()) {
       ChannelPeer next = waitingPeers.getFirst();
-      long nowMillis = channel.getContext().getTimeMillis();
+      long nowMillis = channel.getContext().getRunningMillis();
       long deadlineMillis =
           startMillis
               + TIMEOUT_MARGIN_MILLIS

@@ -46,7 +46,7 @@ public final class RequestedComparison {
     this.context = channel.getContext();
     this.catchUp = catchUp;
     this.hasWithheldOffers = hasWithheldOffers;
-    startMillis = context.getTimeMillis();
+    startMillis = context.getRunningMillis();
     awaitedPeers = new HashSet<>(channel.getPeers());
     // The next claim of a device that has no peer rests on later comparisons.
     isComplete = awaitedPeers.isEmpty() && !channel.isCaughtUp();
@@ -99,7 +99,7 @@ public final class RequestedComparison {
   private boolean areAnswersSufficient() {
     boolean haveAllAnswered = channel.countPeers(peer -> !hasAnswered(peer)) == 0;
     if (channel.countPeers(peer -> hasAnswered(peer) && channel.isSeed(peer)) > 0) {
-      return haveAllAnswered || context.getTimeMillis() - startMillis >= PEER_TIMEOUT_MILLIS;
+      return haveAllAnswered || context.getRunningMillis() - startMillis >= PEER_TIMEOUT_MILLIS;
     }
     // A suspected seed is awaited until it answers or its link closes.
     return haveAllAnswered

@@ -66,7 +66,7 @@ public final class RosterCheck {
       progressTimer.scheduleWithin(remainingMillis);
       return false;
     }
-    long nowMillis = context.getTimeMillis();
+    long nowMillis = context.getRunningMillis();
     boolean isPeerAwaited = false;
     for (ChannelPeer peer : channel.getPeers()) {
       PeerState state = peers.computeIfAbsent(peer, unused -> new PeerState());
@@ -87,13 +87,13 @@ public final class RosterCheck {
       return;
     }
     long requestRound = round;
-    state.requestMillis = context.getTimeMillis();
+    state.requestMillis = context.getRunningMillis();
     peer.compareStatements(
         () -> {
           state.requestMillis = -1;
           state.comparedRound = requestRound;
           if (requestRound == round && firstAnswerMillis < 0) {
-            firstAnswerMillis = context.getTimeMillis();
+            firstAnswerMillis = context.getRunningMillis();
           }
           progressTimer.scheduleWithin(0);
         });

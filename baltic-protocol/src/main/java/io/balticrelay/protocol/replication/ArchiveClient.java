@@ -89,7 +89,7 @@ final class ArchiveClient {
 
   /** Returns whether the history has been extended, and a linked archive is yet to be compared. */
   boolean isAwaitingArchive() {
-    return context.getTimeMillis() < comparisonDeadlineMillis && hasUncomparedArchive();
+    return context.getRunningMillis() < comparisonDeadlineMillis && hasUncomparedArchive();
   }
 
   /** Returns whether any neighbor has advertised an archive since the channel was opened. */
@@ -121,10 +121,10 @@ final class ArchiveClient {
   private void onStatement(Statement statement) {
     boolean isPolicy = RetentionPolicy.isRetentionStatement(statement);
     if (isPolicy || context.getPrivacyPolicy().isPrivate(channel.getId())) {
-      lingerEndMillis = context.getTimeMillis() + STATEMENT_LINGER_MILLIS;
+      lingerEndMillis = context.getRunningMillis() + STATEMENT_LINGER_MILLIS;
       revisitLinkedArchives();
     } else if (statement.isPrivate()) {
-      matchDeadlineMillis = context.getTimeMillis() + STATEMENT_LINGER_MILLIS;
+      matchDeadlineMillis = context.getRunningMillis() + STATEMENT_LINGER_MILLIS;
       matchedPeers.clear();
       revisitLinkedArchives();
     }
@@ -141,7 +141,7 @@ final class ArchiveClient {
     revisitLinkedArchives();
     clearVisits(null);
     if (!archives.isEmpty()) {
-      comparisonDeadlineMillis = context.getTimeMillis() + COMPARISON_TIMEOUT_MILLIS;
+      comparisonDeadlineMillis = context.getRunningMillis() + COMPARISON_TIMEOUT_MILLIS;
     }
   }
 
@@ -188,7 +188,7 @@ final class ArchiveClient {
       if (!channel.isCaughtUp()
           || !peer.isCompared()
           || host.hasOffers(peer)
-          || (!isMatched && context.getTimeMillis() < matchDeadlineMillis)) {
+          || (!isMatched && context.getRunningMillis() < matchDeadlineMillis)) {
         visitedArchives.remove(link);
         context.getOverlay().retainLink(link.getNeighbor());
       } else if (recomparedPeers.add(peer)) {
@@ -199,7 +199,7 @@ final class ArchiveClient {
       } else {
         visitedArchives.add(link);
         if (channel.countPeers(ChannelPeer::isCompared) > 1
-            && context.getTimeMillis() >= lingerEndMillis) {
+            && context.getRunningMillis() >= lingerEndMillis) {
           openArchives.remove(link);
           if (isArchive(link)) {
             host.leavePeer(peer);
@@ -217,9 +217,9 @@ final class ArchiveClient {
 
   private void requestArchive(Link link) {
     Attempt last = attempts.getOrDefault(link, new Attempt(0, 0));
-    if (context.getTimeMillis() >= last.retryMillis() && !link.isLiveLaneFull()) {
+    if (context.getRunningMillis() >= last.retryMillis() && !link.isLiveLaneFull()) {
       int delayMillis = REQUEST_BACKOFF.getDelayMillis(last.count() + 1, context.getRandom());
-      attempts.put(link, new Attempt(last.count() + 1, context.getTimeMillis() + delayMillis));
+      attempts.put(link, new Attempt(last.count() + 1, context.getRunningMillis() + delayMillis));
       link.sendFrame(new ArchiveFrame(channel.getId(), true));
     }
   }

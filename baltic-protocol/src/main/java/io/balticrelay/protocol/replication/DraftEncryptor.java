@@ -88,7 +88,7 @@ final class DraftEncryptor {
 
   /** Starts {@link #KEY_TIMEOUT_MILLIS} unless it is running, and returns whether it has passed. */
   private boolean checkKeyDeadline() {
-    long nowMillis = context.getTimeMillis();
+    long nowMillis = context.getRunningMillis();
     keyDeadlineMillis = keyDeadlineMillis < 0 ? nowMillis + KEY_TIMEOUT_MILLIS : keyDeadlineMillis;
     return nowMillis >= keyDeadlineMillis;
   }

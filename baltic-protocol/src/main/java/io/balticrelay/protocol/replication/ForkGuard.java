@@ -84,7 +84,7 @@ final class ForkGuard {
       comparisonWaitMillis = 0;
       return false;
     }
-    long nowMillis = context.getTimeMillis();
+    long nowMillis = context.getRunningMillis();
     long elapsedMillis = lastCheckMillis < 0 ? 0 : nowMillis - lastCheckMillis;
     lastCheckMillis = nowMillis;
     boolean isClaimed = offeredSequence > 0 || departedSequence > ownFeed.getLength();

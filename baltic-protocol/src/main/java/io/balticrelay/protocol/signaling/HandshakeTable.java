@@ -85,6 +85,7 @@ final class HandshakeTable {
   void addHandshake(Handshake handshake, long timeoutMillis) {
     cancelTimer(handshake.timeout);
     handshake.startMillis = self.getTimeMillis();
+    handshake.startRunningMillis = self.getRunningMillis();
     handshakesByNonce.put(handshake.offer.nonce(), handshake);
     handshake.timeout =
         self.getScheduler().schedule(timeoutMillis, () -> expireHandshake(handshake));
@@ -158,9 +159,20 @@ final class HandshakeTable {
   }
 
   private void expireHandshake(Handshake handshake) {
+    long remainingMillis =
+        handshake.startMillis + handshake.offer.timeoutMillis() - self.getTimeMillis();
+    if (remainingMillis > 0 && self.getClock().isCpuLimited()) {
+      // The offerer has asked for a longer ticket than a timely process waits for.
+      handshake.timeout =
+          self.getScheduler().schedule(remainingMillis, () -> expireHandshake(handshake));
+      return;
+    }
+    handshake.hasExpiredInStall =
+        2 * (self.getRunningMillis() - handshake.startRunningMillis)
+            < self.getTimeMillis() - handshake.startMillis;
     if (handshake.isOfferer) {
       self.incrementCounter(Counter.HANDSHAKES_TIMED_OUT);
-      if (handshake.connection != null) {
+      if (handshake.connection != null && !handshake.hasExpiredInStall) {
         self.incrementCounter(Counter.PUNCH_FAILURES);
         paths.onPathsTimedOut(handshake.relays.keySet());
       }

@@ -86,7 +86,7 @@ public final class NatDiscovery implements SessionTable.Listener {
 
   /** Returns whether CONE is an assumption that a second observer may refute within moments. */
   public boolean isAwaitingSecondObserver() {
-    return !isSymmetric && !isConfirmed && self.getTimeMillis() < secondObserverDeadlineMillis;
+    return !isSymmetric && !isConfirmed && self.getRunningMillis() < secondObserverDeadlineMillis;
   }
 
   boolean isConfirmed() {
@@ -175,7 +175,7 @@ public final class NatDiscovery implements SessionTable.Listener {
     reports.receivedAddress = isInside ? null : address;
     if (address != null && !isInside) {
       if (mappedAddresses.isEmpty() && !isLocalPort(address.getPort())) {
-        secondObserverDeadlineMillis = self.getTimeMillis() + SECOND_OBSERVER_MILLIS;
+        secondObserverDeadlineMillis = self.getRunningMillis() + SECOND_OBSERVER_MILLIS;
       }
       mappedAddresses.removeIf(other -> PathSelector.isIpv4(other) == PathSelector.isIpv4(address));
       mappedAddresses.add(0, address);

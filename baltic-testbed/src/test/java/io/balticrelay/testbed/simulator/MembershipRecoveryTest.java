@@ -11,8 +11,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.balticrelay.protocol.identity.DeviceClass;
 import io.balticrelay.protocol.overlay.NatType;
+import io.balticrelay.protocol.port.Connection;
 import io.balticrelay.protocol.retention.ClockFrame;
 import io.balticrelay.protocol.signaling.LinkOpen;
+import io.balticrelay.testbed.simulator.network.SimulatedTransport;
 import io.balticrelay.testbed.workload.Event;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -51,11 +53,16 @@ class MembershipRecoveryTest {
               frame instanceof LinkOpen || frame instanceof ClockFrame ? FrameInterceptor.DROP : 0);
       runUntil(simulation, 3);
       assertThat(getLinkedDevices(simulation, 0)).isEmpty();
-      assertThat(getLinkedDevices(simulation, phone)).hasSize(1);
+      assertThat(getLinkedDevices(simulation, phone)).isEmpty();
+      assertThat(getCounter(simulation, phone, "handshakes_completed")).isOne();
+      SimulatedTransport transport = simulation.getDevice(phone).getTransport();
+      List<Connection> connections = transport.getConnections(0);
+      assertThat(connections).hasSize(1);
 
       runUntil(simulation, 16);
 
       assertThat(getLinkedDevices(simulation, phone)).isEmpty();
+      assertThat(transport.getConnections(0)).doesNotContainAnyElementsOf(connections);
     }
   }
 
