@@ -210,7 +210,7 @@ final class OfferEvidence {
   }
 
   private boolean isObsolete(MemberId source, List<FeedPosition> heads) {
-    return context.getOverlay().isRevoked(source)
+    return context.getOverlay().isBlocked(source)
         || heads.stream().noneMatch(missingFeeds::isMissing)
         || isCompared(source, this::hasSameHeads);
   }
