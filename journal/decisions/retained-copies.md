@@ -8,7 +8,7 @@ closed link, the version vector, and `isLimited`.
 | Decision | Chosen | Rejected |
 | --- | --- | --- |
 | Which pruned floors are retained | The floor's clock and the current policy. Clock 0 counts from the policy's signing. | The proof of an extension alone: earlier builds stored none. The clock alone: a post whose clock is a year ahead is copied for a year, so a floor under a day old still needs the proof. |
-| A branch below a floor from peers | It stays out of the vector. A handover requests its head. Offering it to every follower [failed](../bugs/saving/retire-omits-superseded-history.md). | The plan, to keep it as a head (by reading): a replay of the index has no policy, an own feed would look forked, and vectors would differ for as long as retention is off. |
+| A branch below a floor from peers | It stays out of the vector. A handover requests its head, and a holder [offers it](../bugs/saving/retire-omits-superseded-history.md) to a peer that polls about a later position. | The plan, to keep it as a head (by reading): a replay of the index has no policy, an own feed would look forked, and vectors would differ for as long as retention is off. |
 | An archive's policy | A lookup before a due deletion, with the frame of 0.2.0. | The policy in `ArchiveVersion`: all archives of 0.2.0 would differ. |
 | The lookup's end | After 3 s if all named archives and linked carriers have answered, else after 10 s. | Always 10 s (built first): `storage/unreadable_archive_never_pruned` missed its 35 s, and one JUnit test its 20 s. |
 | Repeated requests | Only by a device that has a policy. | By all (built first): a member whose discovery had just timed out gave a holder without a log a stale policy, in `AttachmentSavingTest`. |

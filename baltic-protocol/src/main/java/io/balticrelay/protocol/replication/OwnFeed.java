@@ -331,11 +331,28 @@ final class OwnFeed {
       if (head != null
           && !head.isMerged
           && !position.equals(excluded)
-          && !precedesPrunedDamage(position)) {
+          && !precedesPrunedDamage(position)
+          && !precedesFloorFromPeers(position, head)) {
         dependencies.put(position, head.dependency);
       }
     }
     return dependencies;
+  }
+
+  /**
+   * Such a head is presumed to lead to that floor, as the log presumes of one that it held before
+   * the floor. A member that has pruned it as an ancestor would take its merge for a gap.
+   */
+  private boolean precedesFloorFromPeers(FeedPosition position, Head head) {
+    try {
+      return log.isBelowFloor(position)
+          && log.getOpenFloors().stream()
+              .filter(floor -> floor.isPruned() && floor.credential().getMemberId().equals(self))
+              .filter(floor -> floor.sequence() > position.sequence())
+              .anyMatch(floor -> floor.coversTimes(head.clock, head.dependency.timestampMillis()));
+    } catch (StoreException e) {
+      return false; // The store has reported it.
+    }
   }
 
   /**

@@ -625,6 +625,14 @@ public final class FeedBounds {
     }
   }
 
+  /** Returns whether peers have pruned beyond {@code position} what the current policy keeps. */
+  boolean isBelowRetainedFloor(FeedPosition position) {
+    return getOpenFloors().stream()
+        .filter(floor -> floor.credential().getMemberId().equals(position.author()))
+        .filter(floor -> floor.sequence() > position.sequence() && isPruned(floor))
+        .anyMatch(floor -> proof.isRetained(floor.clock()));
+  }
+
   /** Returns whether an acknowledgement for {@code author} waits for the history below a floor. */
   public boolean isHistoryAwaited(MemberId author) {
     return isHolderNeeded(author) && isHistoryExcluded(author);

@@ -9,7 +9,6 @@ import io.balticrelay.protocol.channel.SyncState;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.DeviceClass;
 import io.balticrelay.protocol.message.VerifiedRange;
-import io.balticrelay.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -81,9 +80,6 @@ class RetainedCopyTest extends RetentionFleet {
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "no comparison offers a branch below a floor from peers",
-      failurePattern = "could not find the following element.s.: .1L, 2L, 3L.")
   void newFollowerGetsMessagesBelowAFloorThatTheirHolderHasTakenFromPeers() {
     FakeDevice holder = createSupersededBranch();
 
@@ -93,6 +89,26 @@ class RetainedCopyTest extends RetentionFleet {
 
     assertThat(phone.getLog().getPostIds()).hasSameElementsAs(holder.getLog().getPostIds());
     assertThat(phone.getStatus().syncState()).isEqualTo(SyncState.CURRENT);
+  }
+
+  /** A member that has pruned the named message would take it for a gap. */
+  @Test
+  void wipedAuthorMergesNoBranchThatPrecedesItsFloor() {
+    FakeDevice holder = createSupersededBranch();
+    author.restartWithEmptyDisk();
+    author.service.followChannel(CHANNEL);
+    fleet.linkToAll(author, laptops);
+    fleet.linkDevices(author, holder);
+    fleet.advanceTime(30_000);
+    assertThat(author.getLog().getPostIds()).hasSameElementsAs(holder.getLog().getPostIds());
+
+    long postId = postMessages(1).get(0);
+
+    assertThat(author.getLog().getHeads())
+        .map(author.getLog()::readPost)
+        .filteredOn(post -> post.id() == postId)
+        .singleElement()
+        .matches(post -> !post.hasDependencyIn(CHANNEL), "has no dependency in its channel");
   }
 
   /** Returns the only holder of three posts. It lacks their successor, and retention is off. */
