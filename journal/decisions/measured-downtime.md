@@ -24,6 +24,8 @@ between two such machines, whose wall clocks also differ, can count too much.
 ## Costs
 - A machine that is switched off keeps its data that much longer, unless two of its last 16 neighbors have run meanwhile and are among its first afterwards.
 - An upgrade discards the downtime that release 0.2.0 has counted, since that may include steps. Data stays up to one period longer.
+  The downtime across the upgrade is unmeasured too, so an author that is offline then can renew an expired attachment once. `operator/upgrade_renews_expired_attachment`
+  failed for that reason, and now upgrades its author before the downtime.
 - An answer to a clock request has about 15 more bytes, and reads `/proc/uptime`. A run asks up to 16 neighbors, in place of 5. `ClockSteps` remains for neighbors of 0.2.0.
 
 In return, suspensions now count, and so does the downtime of a device without neighbors.

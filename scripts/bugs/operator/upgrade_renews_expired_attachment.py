@@ -38,6 +38,12 @@ def run_upgrade_renews_expired_attachment(lab: Lab) -> str:
     set_retention(lab, contact, 1)
     time.sleep(PRUNER_DELAY_S + 2)
     stop_nodes(lab.nodes)
+    # Release 0.2.0 stores no boot clock, so downtime counts only from the author's upgrade. This process ends before a pruning run.
+    holder_launcher, lab.launcher = lab.launcher, new_launcher
+    author.start_process(offline=True)
+    time.sleep(3)
+    author.stop_process()
+    lab.launcher = holder_launcher
     for node in lab.nodes:
         set_clock_offset(node, 2 * DAY_S)
     start_connected(holders)
