@@ -37,3 +37,7 @@ Each reading therefore checks for one (`countsNoSuspensionForMessageThatFollowsI
 ## The scripts
 About 75 scripts simulated downtime by a step of the wall clock. `set_clock_offset` now also starts the process in a time namespace whose boot clock has a positive offset.
 A script that needs a step raises a negative offset.
+
+## Check
+`RetentionClockSteps` steps all clocks while the nodes restart. Of the first 12 seeds from 5000000740000 that have this step and retention, 3 lose posts with the earlier
+`HoldingClock` (ending in 111, 147 and 264), and none with the new one. The histories do not check that expired data is deleted, and their model still allows the shortest period that was ever signed.

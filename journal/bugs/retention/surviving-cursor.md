@@ -32,6 +32,14 @@ The cost is a needless `OFFSET_MISMATCH` when the new gap stands for the same me
 
 ## A limit, found by reading
 - A restore of the whole data directory from before the channel's first read removes the served offsets too.
+  `retention/restored_directory_cursor_misses_gap` shows it, and still fails. No option below was built.
+
+| Option, by reasoning only | Why not |
+| --- | --- |
+| A gap for a covered floor that follows a message | It misses floors that arrive first, and gives `PRUNED` to ordinary new followers. |
+| Reject a cursor that this directory has never served | Another reader of the new log is served the same cursor. |
+| A salt in `identity/served-offsets` | Those files are not synced, and the loss of the salt would invalidate every cursor. |
+| The id of the log's opening in each cursor | It would work, but changes the public `Cursor`, and the device stream needs one id for each channel. |
 
 ## A related case that I could not reproduce
 Seed 3000000000069 once had `device_order`, on a commit that was never landed. It passes on aab2aefd, also with 41 other seeds for the nodes' own random numbers.
