@@ -1,6 +1,6 @@
 # A phone with only short syncs never deleted expired data
 
-Suspected by a model from reading, and shown by a tester, also a model: `retention/short_syncs_never_prune`. It applied to messages and attachments.
+Suspected by a model from reading, and shown by a tester, also a model: `order/short_syncs_never_prune`. It applied to messages and attachments.
 
 **Cause.** A pruning run needed 15 ticks online. Only a run stores holding times, so the messages did not even age.
 
