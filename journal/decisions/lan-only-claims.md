@@ -36,7 +36,11 @@ Both fields are absent from release 0.2.0, whose peers count as linked to the fl
 ## Wrong guesses
 
 - I first started the entry at the first link, not at the last tick without one. That is up to 1 s later, and `SiteReturnTest` noticed.
-- A test of twelve laptops that start one after another passed on the old code too. The endless entry needs laptops that return to a full LAN.
+- A test of twelve laptops that start one after another passed on the old code too. The endless entry needs laptops that return to a full LAN; with those it fails on 0.2.0.
+
+## The check
+
+`network/topology_load.py --syncs` checks each sync's result against the posts that were saved before the call. Seeds 1 and 2 passed with 36 syncs. Release 0.2.0 also passed seed 1, so the check has not yet shown that it finds these bugs.
 
 ## What remains
 

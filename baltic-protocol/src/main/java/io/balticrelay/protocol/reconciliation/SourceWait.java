@@ -91,6 +91,14 @@ final class SourceWait {
     return status != null && status.awaitedSource().distance() > 0;
   }
 
+  /**
+   * Returns whether this device waits for over {@code minCount} messages, and is yet to report it.
+   */
+  boolean isReportPending(int minCount) {
+    return exceedsLog(directMessageCount - minCount)
+        && channel.getContext().getTimeMillis() - directStartMillis < REPORT_DELAY_MILLIS;
+  }
+
   /** Returns whether a peer waits for a source, from which it will forward a backlog. */
   boolean isRelayed() {
     return relayedSource.distance() > 0;

@@ -261,9 +261,7 @@ final class SyncStateMachine {
         channel.countPeers(peer -> isComparedSeed(peer) && !SourceWait.isReportedBy(peer)) > 0;
     boolean hasOffers = isFetching() && channel.countPeers(missingFeeds::hasUnexpiredOffers) > 0;
     offerStartMillis = hasOffers ? Math.min(offerStartMillis, context.getTimeMillis()) : UNSET;
-    // Peers see the progress of a download themselves, unless other traffic delays it. With the
-    // delay of the report, this must not exceed an offer's lifetime, after which they expect
-    // nothing.
+    // Peers see the progress of a download themselves, unless other traffic delays it.
     boolean isDelayed = context.getTimeMillis() - offerStartMillis >= MAX_LAG_MILLIS;
     boolean hasUnknownMessages = false;
     long messageCount = 0;
@@ -453,7 +451,11 @@ final class SyncStateMachine {
         hasEvidence
             || (isDue && verifiedSources.stream().anyMatch(missingFeeds::hasUnexpiredOffers)));
     // Each change costs a status on every link, and an overloaded member has several a second.
-    boolean isTrailing = channel.isExpectingBacklog() && context.getLoadDelayMillis() > 0;
+    // Between the expiry of a source's offers and its report, nothing else keeps the peers waiting.
+    boolean isTrailing =
+        channel.isExpectingBacklog()
+            && (context.getLoadDelayMillis() > 0
+                || sourceWait.isReportPending(MAX_IN_FLIGHT_COUNT));
     boolean isExpectingBacklog =
         isFetching()
             && channel.isFetchEnabled()

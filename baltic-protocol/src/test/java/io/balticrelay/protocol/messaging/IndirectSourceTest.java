@@ -15,6 +15,7 @@ import io.balticrelay.protocol.reconciliation.SetStepFrame;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 import io.balticrelay.protocol.wire.schema.AntiEntropySchema;
+import io.balticrelay.testing.ExpectedFailure;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -104,6 +105,47 @@ class IndirectSourceTest {
     for (int second = 30; second <= 120; second++) {
       fleet.advanceTime(1_000);
       assertThat(List.of(neighbor, follower)).as("after %d s", second).noneMatch(this::isCaughtUp);
+    }
+  }
+
+  @Test
+  void followerWaitsWhenTheOffersOfABusyHolderExpireSoonAfterAnotherFetch() {
+    assertFollowerWaitsAfterEarlyExpiry(200);
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "a neighbor that lacks up to 128 messages stops expecting them before its report",
+      failurePattern = "after [0-9]+ s. Expecting value to be false")
+  void followerWaitsWhenTheOffersOfAFewMessagesExpireSoonAfterAnotherFetch() {
+    assertFollowerWaitsAfterEarlyExpiry(MESSAGE_COUNT);
+  }
+
+  private void assertFollowerWaitsAfterEarlyExpiry(int messageCount) {
+    holder.service.followChannel(OTHER_CHANNEL);
+    FakeFleet.storeRanges(List.of(holder), fleet.createFeed(messageCount, 100));
+    fleet.createFeed(1, 100).forEach(holder.store.openLog(OTHER_CHANNEL)::appendRange);
+    fleet.linkDevices(holder, fleet.addDevice(DeviceClass.PHONE));
+    fleet.advanceTime(20_000);
+    neighbor.service.followChannel(OTHER_CHANNEL);
+    fleet.linkDevices(neighbor, holder);
+    holder.findLink(neighbor).filter =
+        frame ->
+            frame instanceof ResponseFrame
+                    || (frame instanceof SetStepFrame.Heads heads
+                        && heads.channel().equals(OTHER_CHANNEL)
+                        && heads.step().endsTurn())
+                ? null
+                : frame;
+    FakeDevice follower = addChain(1).get(0);
+    sendStepsAndAdvanceTime(8);
+    FakeDevice partialHolder = fleet.addFollower(DeviceClass.PHONE);
+    FakeFleet.storeRanges(List.of(partialHolder), fleet.createFeed(1, 100));
+    fleet.linkDevices(neighbor, partialHolder);
+
+    for (int second = 9; second <= 60; second++) {
+      sendStepsAndAdvanceTime(1);
+      assertThat(isCaughtUp(follower)).as("after %d s", second).isFalse();
     }
   }
 
