@@ -24,6 +24,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +41,7 @@ public final class DiskOutbox implements Outbox, CompactingLog.State, Closeable 
   private static final int ENTRY_BYTES = 128;
 
   private static final int MAX_HOLDER_COUNT = 65_536;
+  private static final int ERASURE_RETRY_TICK_COUNT = 10;
   private static final int ADDED = 1;
   private static final int SAVED = 2;
   private static final int ADDED_WITH_HEADER = 3;
@@ -61,6 +63,11 @@ public final class DiskOutbox implements Outbox, CompactingLog.State, Closeable 
   private long snapshotSavedCount;
   private long erasedCount;
 
+  /** The {@link #savedCount} after the replay, and at the start of the last pruning. */
+  private final long replayedSavedCount;
+
+  private long prunedSavedCount;
+
   private final CompactingLog log;
 
   private record PostKey(ChannelId channel, long postId) {}
@@ -76,6 +83,7 @@ public final class DiskOutbox implements Outbox, CompactingLog.State, Closeable 
             this,
             1,
             CompactingLog.MIN_OBSOLETE_BYTES);
+    replayedSavedCount = savedCount;
   }
 
   @Override
@@ -146,7 +154,21 @@ public final class DiskOutbox implements Outbox, CompactingLog.State, Closeable 
 
   /** Rewrites the file in the background, if it has the payload of a saved post. */
   public void eraseSavedPayloads() {
+    prunedSavedCount = savedCount;
     if (erasedCount < savedCount) {
+      log.requestRewrite();
+    }
+  }
+
+  /**
+   * Called once a second. Repeats a rewrite of {@link #eraseSavedPayloads} that has failed, or that
+   * an earlier process may have left undone if {@code hasPrunedLog}.
+   */
+  public void retryErasure(BooleanSupplier hasPrunedLog) {
+    if (context.clock().getTickCount() % ERASURE_RETRY_TICK_COUNT == 0
+        && context.lock().getReadOnlyReason() == null
+        && (erasedCount < prunedSavedCount
+            || (erasedCount < replayedSavedCount && hasPrunedLog.getAsBoolean()))) {
       log.requestRewrite();
     }
   }
