@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param authorName the name that the authority has signed, or null if there is none or it has not
  *     arrived yet
  * @param isBackfill whether it has arrived after later messages of its author: after a lowered
- *     {@code since}, or see {@link Subscription#setBackfill}
+ *     {@code since} or an addition to its private channel, or see {@link Subscription#setBackfill}
  */
 public record Message(
     Cursor cursor,

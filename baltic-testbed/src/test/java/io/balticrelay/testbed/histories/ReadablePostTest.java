@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -167,13 +168,16 @@ final class ReadablePostTest extends PrivateChannelFixture {
     assertThat(readTexts(member)).isEqualTo(texts);
   }
 
-  @Test
-  void streamReportsALoggedPostWhoseEpochAndDraftAreLost() throws IOException {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, 20})
+  void streamReportsLoggedPostsWhoseEpochAndDraftsAreLost(int postCount) throws IOException {
     addMember(member);
     addMember(newcomer);
     followChannel(member);
     creator.setDisconnected(true);
-    restoreWithLaterSegments(() -> postText(creator, "lost"), ".segment");
+    restoreWithLaterSegments(
+        () -> IntStream.range(0, postCount).forEach(index -> postText(creator, "lost" + index)),
+        ".segment");
     saveText(creator, "last");
 
     for (Device reader : List.of(member, creator)) {

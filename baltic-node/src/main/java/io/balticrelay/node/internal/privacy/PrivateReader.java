@@ -60,6 +60,9 @@ public final class PrivateReader {
   /** The offset of a message that is known to be readable. */
   private volatile long readableOffset;
 
+  /** Each author's messages that {@link #hasReadableMessage} need not read again. */
+  private final Map<MemberId, KeylessRange> keylessRanges = new ConcurrentHashMap<>();
+
   /** The authors, none of them a member, for whose messages a timeout or a sync is running. */
   private final Set<MemberId> awaitedAuthors = ConcurrentHashMap.newKeySet();
 
@@ -71,6 +74,9 @@ public final class PrivateReader {
 
   /** Messages through this offset have outlasted the timeout. Confined to the protocol thread. */
   private long expiredOffset;
+
+  /** The offsets in which {@code keyRing} has the key of none of an author's messages. */
+  private record KeylessRange(KeyRing keyRing, long afterOffset, long lastOffset) {}
 
   PrivateReader(
       NodeServices services,
@@ -136,26 +142,36 @@ public final class PrivateReader {
     return Plaintext.PENDING;
   }
 
-  /**
-   * Returns whether this device has the key of a listed device's next message after {@code offset}.
-   */
+  /** Returns whether this device has the key of a listed device's message after {@code offset}. */
   private boolean hasReadableSuccessor(KeyRing keyRing, long offset) {
-    if (offset < readableOffset) {
-      return true;
-    }
+    return offset < readableOffset
+        || getListedDevices().stream()
+            .anyMatch(author -> hasReadableMessage(keyRing, author, offset));
+  }
+
+  private boolean hasReadableMessage(KeyRing keyRing, MemberId author, long afterOffset) {
     ChannelReader reader = services.store().getReader(id);
-    for (MemberId author : getListedDevices()) {
-      long nextOffset = reader.findNextOffset(author, offset);
-      List<StoredMessage> messages =
-          nextOffset > 0 ? reader.read(nextOffset - 1, 1, Integer.MAX_VALUE) : List.of();
-      for (StoredMessage message : messages) {
-        ByteString epochId =
-            ChannelCrypto.findEpochId(keyRing.selectCiphertext(author, message.toPost()).payload());
-        if (epochId != null && keyRing.findKey(epochId) != null) {
-          readableOffset = nextOffset;
-          return true;
-        }
+    KeylessRange range = keylessRanges.get(author);
+    if (range == null
+        || range.keyRing() != keyRing
+        || afterOffset < range.afterOffset()
+        || afterOffset > range.lastOffset()) {
+      range = new KeylessRange(keyRing, afterOffset, afterOffset);
+    }
+    for (long offset = reader.findNextOffset(author, range.lastOffset());
+        offset > 0;
+        offset = reader.findNextOffset(author, offset)) {
+      List<StoredMessage> messages = reader.read(offset - 1, 1, Integer.MAX_VALUE);
+      if (messages.isEmpty()) {
+        return false;
       }
+      Post post = keyRing.selectCiphertext(author, messages.get(0).toPost());
+      ByteString epochId = ChannelCrypto.findEpochId(post.payload());
+      if (epochId != null && keyRing.findKey(epochId) != null) {
+        readableOffset = offset;
+        return true;
+      }
+      keylessRanges.put(author, new KeylessRange(keyRing, range.afterOffset(), offset));
     }
     return false;
   }
@@ -298,6 +314,23 @@ public final class PrivateReader {
     return !roster.isMember(self)
         && message.offset() <= comparedOffset
         && (header == null || header.keyEpoch() - 1 <= roster.getHighestSignedVersion());
+  }
+
+  /**
+   * Returns the last offset among {@code messages} that {@link #isExcluded} may have accepted
+   * before this device's latest addition, or 0.
+   */
+  public long findLastOffsetBeforeAddition(List<StoredMessage> messages) {
+    long additionVersion =
+        keyRingSupplier.get().getRoster().getMemberVersions().getOrDefault(self, Long.MAX_VALUE);
+    long offset = 0;
+    for (StoredMessage message : messages) {
+      MessageHeader header = message.header();
+      if (header == null || header.keyEpoch() - 1 < additionVersion) {
+        offset = message.offset();
+      }
+    }
+    return offset;
   }
 
   public boolean isFormerMember() {

@@ -366,6 +366,7 @@ public final class DeviceStream {
             });
       }
       boolean isOvertaken = (record.flags() & IndexRecord.OVERTAKEN_FLAG) != 0;
+      boolean isLate = (record.flags() & IndexRecord.LATE_FLAG) != 0;
       boolean isGapReported =
           (record.flags() & IndexRecord.REPORTED_FLAG) != 0
               && stored != null
@@ -383,7 +384,7 @@ public final class DeviceStream {
       if (stored != null
           && name != null
           && (state.includesBackfill || !(isOvertaken || stored.arrival() == Arrival.BACKFILL))
-          && !messageFactory.addMessage(messages, name, stored, next, isOvertaken)) {
+          && !messageFactory.addMessage(messages, name, stored, next, isOvertaken || isLate)) {
         if (messages.isEmpty()) {
           messageFactory.checkOverdueMessage(name, stored, next);
         }

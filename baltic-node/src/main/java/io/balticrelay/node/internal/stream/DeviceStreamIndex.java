@@ -364,7 +364,7 @@ public final class DeviceStreamIndex implements Closeable {
       int channelHash,
       int streamHash,
       int flags) {
-    /** Marks a result of {@link OvertakenMessages}. */
+    /** Marks a result of {@link OvertakenMessages} below a pruned floor. */
     static final int OVERTAKEN_FLAG = 1 << 30;
 
     /** Marks an overtaken message at which readers that skip it are told of a gap. */
@@ -372,6 +372,9 @@ public final class DeviceStreamIndex implements Closeable {
 
     /** Marks the substitute for a record that a {@link SparseSegment} lacks. It is not stored. */
     static final int DROPPED_FLAG = 1 << 28;
+
+    /** Marks an overtaken message that was never reported as pruned, so that no reader skips it. */
+    static final int LATE_FLAG = 1 << 27;
 
     static final int BYTES = 36;
 
@@ -401,7 +404,7 @@ public final class DeviceStreamIndex implements Closeable {
       long offset = source.getLong();
       MemberId author = new MemberId(source.getLong());
       int sizeWord = source.getInt();
-      int flags = sizeWord < 0 ? 0 : sizeWord & (OVERTAKEN_FLAG | REPORTED_FLAG);
+      int flags = sizeWord < 0 ? 0 : sizeWord & (OVERTAKEN_FLAG | REPORTED_FLAG | LATE_FLAG);
       return new IndexRecord(
           channel, offset, author, sizeWord ^ flags, source.getInt(), source.getInt(), flags);
     }

@@ -226,7 +226,9 @@ final class DeviceStreamLog {
     BitSet overtakenIndexes = overtakenMessages.addEntries(entries);
     for (StreamEntry entry : entries) {
       int flags = 0;
-      if (overtakenIndexes.get(records.size())) {
+      if (overtakenIndexes.get(records.size()) && !streams.isRecovered(entry)) {
+        flags = IndexRecord.LATE_FLAG;
+      } else if (overtakenIndexes.get(records.size())) {
         flags =
             IndexRecord.OVERTAKEN_FLAG
                 | (channelsWithOvertakenMessages.add(entry.channel())

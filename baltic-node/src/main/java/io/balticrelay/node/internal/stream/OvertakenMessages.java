@@ -25,7 +25,8 @@ import java.util.Set;
 /**
  * The durable record of how far the device stream has passed each feed below a floor. A message
  * with {@link Arrival#RECOVERED} within that range is backfill in the device stream, whatever has
- * become of its successor. Not thread-safe.
+ * become of its successor. So is a private message that this device could not read before its
+ * addition. Not thread-safe.
  */
 final class OvertakenMessages {
   private final DeviceStreamIndex index;
@@ -33,8 +34,9 @@ final class OvertakenMessages {
   private final Map<MemberId, Map<ChannelId, Bounds>> boundsByAuthor = new LinkedHashMap<>();
 
   /**
-   * The channels whose bounds also cover the dependencies that were passed while they were paused
-   * or unfollowed. Writing those would cost a sync for each post, so each process searches once.
+   * The channels whose bounds also cover the dependencies that were passed while they were paused,
+   * unfollowed or unreadable. Writing those would cost a sync for each post, so each process
+   * searches once.
    */
   private final Set<ChannelId> searchedChannels = new HashSet<>();
 
@@ -81,7 +83,7 @@ final class OvertakenMessages {
    */
   BitSet addEntries(List<StreamEntry> entries) throws IOException {
     for (StreamEntry entry : entries) {
-      if (!entry.isGap() && streams.isRecovered(entry) && searchedChannels.add(entry.channel())) {
+      if (!entry.isGap() && mayBeOvertaken(entry) && searchedChannels.add(entry.channel())) {
         searchLogs(Set.of(entry.channel()));
       }
     }
@@ -92,7 +94,7 @@ final class OvertakenMessages {
       if (entry.isGap()) {
         continue;
       }
-      overtakenIndexes.set(entryIndex, streams.isRecovered(entry) && isWithinBounds(entry));
+      overtakenIndexes.set(entryIndex, mayBeOvertaken(entry) && isWithinBounds(entry));
       for (Dependency dependency : entry.dependencies()) {
         if (dependency.channel().equals(entry.channel())) {
           continue;
@@ -117,6 +119,10 @@ final class OvertakenMessages {
       writeBounds();
     }
     return overtakenIndexes;
+  }
+
+  private boolean mayBeOvertaken(StreamEntry entry) {
+    return streams.mayPrecedeAddition(entry) || streams.isRecovered(entry);
   }
 
   /** A header of an earlier release omits what its predecessors name, so its timestamp decides. */

@@ -58,6 +58,9 @@ public final class StoreStreams implements ChannelStreams {
    */
   private volatile Set<ChannelId> unopenedChannels = Set.of();
 
+  /** For each private channel, the bound of {@link #mayPrecedeAddition}. */
+  private final Map<ChannelId, Long> lastOffsetsBeforeAddition = new HashMap<>();
+
   public StoreStreams(
       DiskStore store,
       FollowedChannels followedChannels,
@@ -263,7 +266,20 @@ public final class StoreStreams implements ChannelStreams {
               privateChannels.resolveAliases(entry.author(), dependencies),
               HeaderExtension.isFrontierComplete(header)));
     }
+    PrivateReader privateReader = entries.isEmpty() ? null : findPrivateReader(channel);
+    if (privateReader != null) {
+      lastOffsetsBeforeAddition.merge(
+          channel, privateReader.findLastOffsetBeforeAddition(messages), Math::max);
+    }
     return entries;
+  }
+
+  /**
+   * Returns whether the stream may have passed {@code entry}, a result of {@link #readEntries},
+   * while this device was no member of its private channel.
+   */
+  boolean mayPrecedeAddition(StreamEntry entry) {
+    return entry.offset() <= lastOffsetsBeforeAddition.getOrDefault(entry.channel(), 0L);
   }
 
   /**
