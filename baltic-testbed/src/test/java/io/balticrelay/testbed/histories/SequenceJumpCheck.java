@@ -38,8 +38,11 @@ final class SequenceJumpCheck {
 
   void checkMessage(ModelChannel channel, Message message) {
     Device author = world.getDevice(message.id().author());
-    LastMessage last =
-        lastMessages.put(new Feed(channel, author), new LastMessage(message.sequence(), gapCount));
+    Feed feed = new Feed(channel, author);
+    LastMessage last = lastMessages.get(feed);
+    // After a shorter branch, the author continues the longest, which the reader already has.
+    long highestSequence = Math.max(message.sequence(), last == null ? 0 : last.sequence());
+    lastMessages.put(feed, new LastMessage(highestSequence, gapCount));
     last = last == null && isOwedFromStart ? new LastMessage(0, 0) : last;
     if (last != null
         && message.sequence() > last.sequence() + 1
