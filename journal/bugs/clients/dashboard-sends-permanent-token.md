@@ -5,5 +5,5 @@
 - **Fix:** each `ApiServer` draws a second token, which `baltic dashboard` fetches for its URL. The page refuses every other token, and deletes a stored one.
 - **Rejected, by reasoning:** exchanging a pasted API token. The next program can answer 401, and the page would then ask the user for it.
 - **Cost:** after each restart of the node, the page needs the new URL. It keeps its drafts and queued posts meanwhile.
-- **Limit:** the page still sends its requests, and thus a queued post's text, to whatever listens on the port.
+- **Left by this fix:** [queued text](dashboard-sends-text-to-next-owner.md) still went to whatever listened on the port.
 - **Test:** `DashboardTokenIT`, in Chromium.

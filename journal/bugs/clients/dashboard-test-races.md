@@ -12,3 +12,5 @@
 - **Left:** While that notice is shown, the list is not reloaded, so its gap still reads "have not arrived".
 - **Check:** The browser tests were repeated with random delays around every request and after every wait. With delays of up to 900 ms,
   `pagesBackAndShowsWholeMessages` exceeded its 90 s while still loading, because the page asks for the state of each own post in turn.
+- **Fix of that timeout:** Those requests ran in the view's queue of updates, so each older page waited for up to 182 of them. They now run beside it.
+  `DashboardChannelIT.pagesBackWhileTheStatesOfOwnPostsAreLoading` answers none of them, and timed out before.

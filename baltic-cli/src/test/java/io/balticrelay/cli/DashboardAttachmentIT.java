@@ -42,7 +42,7 @@ class DashboardAttachmentIT extends DashboardFixture {
     // A driver cannot use the dialog that the button opens.
     browser.executeScript("document.getElementById('attach-file').hidden = false");
     page.findElement("attach-file").sendKeys(file.toString());
-    page.waitForScript("document.getElementById('post-text').value !== ''");
+    waitForText(browser, "uploads", file.getFileName().toString());
     page.findElement("post-button").click();
   }
 }

@@ -24,17 +24,23 @@ final class AccessPolicy {
   AccessPolicy(String listenHost, String token, String dashboardToken) {
     this.listenHost = listenHost;
     this.token = token.getBytes(StandardCharsets.UTF_8);
-    this.dashboardToken = dashboardToken.getBytes(StandardCharsets.UTF_8);
+    this.dashboardToken =
+        dashboardToken.replaceFirst("\\.[^.]*$", "").getBytes(StandardCharsets.UTF_8);
   }
 
   /**
    * Returns a token for one server's lifetime. A browser cannot tell the node from the next program
-   * on its port, so it must not have the permanent token.
+   * on its port, so it must not have the permanent token. Requests present the token without its
+   * last part, and the node proves its identity to the page by returning the whole.
    */
   static String createDashboardToken() {
+    return DASHBOARD_TOKEN_PREFIX + createSecret() + "." + createSecret();
+  }
+
+  private static String createSecret() {
     byte[] bytes = new byte[32];
     new SecureRandom().nextBytes(bytes);
-    return DASHBOARD_TOKEN_PREFIX + Base64.getUrlEncoder().withoutPadding().encodeToString(bytes);
+    return Base64.getUrlEncoder().withoutPadding().encodeToString(bytes);
   }
 
   /**

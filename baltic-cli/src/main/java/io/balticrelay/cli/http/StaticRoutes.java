@@ -21,7 +21,9 @@ final class StaticRoutes {
             "dashboard-attachments.js",
             "dashboard-common.js",
             "dashboard-drafts.js",
-            "dashboard-messages.js")) {
+            "dashboard-history.js",
+            "dashboard-messages.js",
+            "dashboard-uploads.js")) {
       addResource(router, "/" + name, name, "text/javascript");
     }
     addResource(router, "/openapi.json", "openapi.json", "application/json");

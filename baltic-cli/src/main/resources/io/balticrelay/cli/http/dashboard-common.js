@@ -16,6 +16,9 @@ export const ACCESS_TEXTS = {
 const MIN_ID_LENGTH = 6;
 const PRIVATE_NAME = /^private:[0-9a-f]{48}:(.+)$/s;
 
+/** The token whose node was on the port at the last check. */
+let verifiedToken = null;
+
 export const isPrivateChannel = (name) => PRIVATE_NAME.test(name);
 
 /** Shortens the name of a private channel to its label. */
@@ -40,8 +43,15 @@ export function showPrivateIds(names) {
 }
 
 export const getElement = (id) => document.getElementById(id);
-export const getChannelPath = (channel) => `/v1/channels/${encodeURIComponent(channel)}`;
 export const createIdentifier = (text) => createElement("span", { className: "identifier" }, text);
+
+/** Browsers remove the path segments "." and "..", also percent-encoded ones, so a request would reach another route. */
+export function getChannelPath(channel) {
+  if ([".", ".."].includes(channel)) {
+    throw new Error(`A channel name must not be “.” or “..”, got “${channel}”.`);
+  }
+  return `/v1/channels/${encodeURIComponent(channel)}`;
+}
 
 export function createElement(tag, properties, ...children) {
   const element = Object.assign(document.createElement(tag), properties);
@@ -99,12 +109,16 @@ async function readBody(response, onProgress) {
   return new Blob(chunks);
 }
 
-/**
- * Returns the response's JSON, or with isBinary its Blob. No request stays open, since a browser has six connections for all tabs.
- * An error with isRefusal means that this request had no effect, and that repeating it at once would not help.
- */
-export async function callApi(method, path, options = {}) {
-  const { token = sessionStorage.getItem("token"), timeoutMs = INACTIVITY_TIMEOUT_MS, body, headers, isBinary, onProgress } = options;
+/** Omits the token's last part, which only the node and this page know. */
+const formatAuthorization = (token) => `Bearer ${token?.replace(/\.[^.]*$/, "")}`;
+
+/** An error with isRefusal means that its request had no effect, and that repeating it at once would not help. */
+function createApiError(status, { code, message }) {
+  const isRefusal = status < 500 && ![401, 429].includes(status) && code !== "key_unavailable";
+  return Object.assign(new Error(message), { code, isRefusal });
+}
+
+async function sendRequest(method, path, token, { timeoutMs = INACTIVITY_TIMEOUT_MS, body, headers, isBinary, onProgress } = {}) {
   const controller = new AbortController();
   let timer;
   const restartTimer = () => {
@@ -113,7 +127,7 @@ export async function callApi(method, path, options = {}) {
   };
   restartTimer();
   try {
-    const response = await fetch(path, { method, body, headers: { Authorization: `Bearer ${token}`, ...headers }, signal: controller.signal });
+    const response = await fetch(path, { method, body, headers: { Authorization: formatAuthorization(token), ...headers }, signal: controller.signal });
     if (response.status === 401 && token === sessionStorage.getItem("token")) {
       sessionStorage.removeItem("token");
     }
@@ -123,13 +137,69 @@ export async function callApi(method, path, options = {}) {
     });
     const result = isBinary && response.ok ? content : JSON.parse((await content.text()) || "{}");
     if (!response.ok) {
-      const isRefusal = response.status < 500 && ![401, 429].includes(response.status) && result.code !== "key_unavailable";
-      throw Object.assign(new Error(result.message), { code: result.code, isRefusal });
+      throw createApiError(response.status, result);
     }
     return result;
   } finally {
     clearTimeout(timer);
   }
+}
+
+/** Throws unless the program on the port knows the whole token. To a browser, the port's next owner is the same origin as the node. */
+export async function verifyNode(token) {
+  try {
+    if (token === null || (await sendRequest("GET", "/v1/dashboard-token", token)).token !== token) {
+      throw new Error("unexpected token");
+    }
+    verifiedToken = token;
+  } catch {
+    verifiedToken = null;
+    throw new Error("the node does not answer");
+  }
+}
+
+/**
+ * Returns the response's JSON, or with isBinary its Blob. No request stays open, since a browser has six connections for all tabs.
+ * A request with a body follows its own check of the node. Any other relies on the check of the last poll.
+ */
+export async function callApi(method, path, options = {}) {
+  const { token = sessionStorage.getItem("token"), body } = options;
+  if (body !== undefined || token === null || token !== verifiedToken) {
+    await verifyNode(token);
+  }
+  return sendRequest(method, path, token, options);
+}
+
+/** Posts file, and returns the response's JSON. Unlike fetch, XMLHttpRequest reports the bytes that it has sent. */
+export async function uploadFile(path, file, { token, timeoutMs, signal, onProgress }) {
+  await verifyNode(token);
+  signal.throwIfAborted();
+  const request = Object.assign(new XMLHttpRequest(), { responseType: "json" });
+  let timer;
+  await new Promise((resolve) => {
+    const restartTimer = () => {
+      clearTimeout(timer);
+      timer = setTimeout(() => request.abort(), timeoutMs);
+    };
+    request.upload.onprogress = ({ loaded }) => {
+      restartTimer();
+      onProgress(loaded);
+    };
+    request.onloadend = resolve;
+    signal.onabort = () => request.abort();
+    request.open("POST", path);
+    request.setRequestHeader("Authorization", formatAuthorization(token));
+    request.send(file);
+    restartTimer();
+  });
+  clearTimeout(timer);
+  if (request.response === null) {
+    throw new Error("the connection to the node has ended");
+  }
+  if (request.status >= 400) {
+    throw createApiError(request.status, request.response);
+  }
+  return request.response;
 }
 
 /** Returns an event handler that runs action and shows its error. */

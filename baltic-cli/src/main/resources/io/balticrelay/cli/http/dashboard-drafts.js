@@ -1,7 +1,10 @@
-// The text that the user has typed and the node has not yet stored. Each text belongs to one member and one channel.
+// The text and the files that the user has entered and not yet posted. Each belongs to one member and one channel.
 // It survives a reload of the tab, except in a private channel: browsers write a tab's storage to the disk.
 
-import { callApi, getChannelPath, getElement, isPrivateChannel, showNotice, storeValue } from "./dashboard-common.js";
+import {
+  callApi, createElement, createHandler, getChannelPath, getElement, isPrivateChannel, renderList, setText, showNotice, storeValue,
+} from "./dashboard-common.js";
+import { composeMessage, describeUpload, isUploading, restoreUpload, startUpload } from "./dashboard-uploads.js";
 
 const MAX_PAYLOAD_BYTES = 65536;
 
@@ -12,18 +15,44 @@ let selectedOutbox = null;
 let selectedChannel = null;
 
 /**
- * One member's drafts by channel, and its submitted posts, oldest first.
+ * One member's drafts by channel, their uploads, and its submitted posts, oldest first.
  * A post keeps its idempotency key, so that a retry posts nothing twice, and is sent only with its member's token.
  */
 function loadOutbox(memberId) {
-  const { drafts = [], queue = [] } = JSON.parse(sessionStorage.getItem(`outbox:${memberId}`) ?? "{}");
-  return { memberId, token: null, drafts: new Map(drafts), queue, sendingChannels: new Set(), isStored: true };
+  const { drafts = [], uploads = [], queue = [] } = JSON.parse(sessionStorage.getItem(`outbox:${memberId}`) ?? "{}");
+  queue.forEach((post) => (post.uploads = (post.uploads ?? []).map(restoreUpload)));
+  return {
+    memberId, token: null, drafts: new Map(drafts), uploads: uploads.map(restoreUpload), queue, sendingChannels: new Set(), isStored: true,
+  };
 }
 
 function storeOutbox(outbox) {
   const drafts = [...outbox.drafts].filter(([channel, text]) => !isPrivateChannel(channel) && text.length <= MAX_PAYLOAD_BYTES);
-  const queue = outbox.queue.filter(({ channel }) => !isPrivateChannel(channel));
-  outbox.isStored = storeValue(`outbox:${outbox.memberId}`, JSON.stringify({ drafts, queue })) && drafts.length === outbox.drafts.size;
+  const [uploads, queue] = [outbox.uploads, outbox.queue].map((items) => items.filter(({ channel }) => !isPrivateChannel(channel)));
+  const isWhole = drafts.length === outbox.drafts.size && uploads.length === outbox.uploads.length;
+  outbox.isStored = storeValue(`outbox:${outbox.memberId}`, JSON.stringify({ drafts, uploads, queue })) && isWhole;
+}
+
+const getDraftUploads = () => selectedOutbox.uploads.filter(({ channel }) => channel === selectedChannel);
+
+function createUploadItem(upload) {
+  const removeUpload = () => {
+    upload.cancel?.();
+    selectedOutbox.uploads = selectedOutbox.uploads.filter((other) => other !== upload);
+    storeOutbox(selectedOutbox);
+    renderUploads();
+  };
+  const button = createElement("button", { type: "button", className: "text-button", onclick: removeUpload }, "Remove");
+  return createElement("li", {}, createElement("bdi", {}), " ", button);
+}
+
+export function renderUploads() {
+  const uploads = getDraftUploads();
+  input.required = uploads.length === 0;
+  renderList(getElement("uploads"), uploads, ({ key }) => key, createUploadItem, (item, upload) => {
+    setText(item.firstChild, describeUpload(upload));
+    item.classList.toggle("unreadable", upload.failure !== undefined);
+  });
 }
 
 function writeDraft(outbox, channel, text) {
@@ -52,12 +81,20 @@ export function showDraft(channel) {
   input.value = selectedOutbox.drafts.get(channel) ?? "";
 }
 
-export const getQueuedPosts = (channel) => selectedOutbox.queue.filter((post) => post.channel === channel);
+/** Returns the posts as the list shows them. One that waits for an upload has its progress. */
+export const getQueuedPosts = (channel) =>
+  selectedOutbox.queue
+    .filter((post) => post.channel === channel)
+    .map(({ key, text, failure, uploads }) => ({
+      key, failure, text: composeMessage(uploads, text, () => "[attachment]"), progress: uploads.filter(isUploading).map(describeUpload).join("; "),
+    }));
 
-/** Returns a function that appends a text to the present channel's draft, whatever is selected when it is called. */
-export function bindDraft() {
-  const [outbox, channel] = [selectedOutbox, selectedChannel];
-  return (text) => writeDraft(outbox, channel, [outbox.drafts.get(channel), text].filter(Boolean).join(" "));
+/** The file joins the draft beside its text, so that no typing can change the reference. */
+function attachFile(file) {
+  const outbox = selectedOutbox;
+  outbox.uploads.push(startUpload(selectedChannel, file, outbox.token, () => storeOutbox(outbox)));
+  storeOutbox(outbox);
+  renderUploads();
 }
 
 /** Empties the input at once, so that further typing starts the next post. */
@@ -67,18 +104,38 @@ export function submitDraft() {
     throw new Error(`A message must have at most ${MAX_PAYLOAD_BYTES.toLocaleString()} bytes, got ${byteCount.toLocaleString()}.`);
   }
   const key = crypto.getRandomValues(new Uint32Array(4)).join("-");
-  selectedOutbox.queue.push({ channel: selectedChannel, text: input.value, key, mayBeStored: false });
+  const uploads = getDraftUploads();
+  selectedOutbox.queue.push({ channel: selectedChannel, text: input.value, uploads, key, mayBeStored: false });
+  selectedOutbox.uploads = selectedOutbox.uploads.filter((upload) => !uploads.includes(upload));
   writeDraft(selectedOutbox, selectedChannel, "");
 }
 
+/** Moves the queued posts of channel back to its draft. */
+function returnPosts(outbox, channel, cause) {
+  const posts = outbox.queue.filter((post) => post.channel === channel);
+  outbox.queue = outbox.queue.filter((post) => post.channel !== channel);
+  outbox.uploads.unshift(...posts.flatMap(({ uploads }) => uploads));
+  writeDraft(outbox, channel, [...posts.map(({ text }) => text), outbox.drafts.get(channel)].filter(Boolean).join("\n"));
+  showNotice("error", cause);
+}
+
 /**
- * Sends one channel's posts in order. It stops at a post that an attempt may have stored, which the next call repeats.
- * Any other refused post returns to the input, with the later ones.
+ * Sends one channel's posts in order. It stops at a post that waits for an upload, or that an attempt may have stored, which the next
+ * call repeats. Any other post that is refused, or whose upload has failed, returns to the input, with the later ones.
  */
 async function sendChannelPosts(outbox, channel, onStored) {
   const getPosts = () => outbox.queue.filter((post) => post.channel === channel);
   for (let [post] = getPosts(); post !== undefined && outbox === selectedOutbox; [post] = getPosts()) {
-    const { text, key, mayBeStored } = post;
+    const { uploads, key, mayBeStored } = post;
+    const failedUpload = uploads.find(({ failure }) => failure !== undefined);
+    if (failedUpload !== undefined) {
+      returnPosts(outbox, channel, `Not posted. Remove the failed file first. ${describeUpload(failedUpload)}`);
+      return;
+    }
+    if (uploads.some(isUploading)) {
+      return;
+    }
+    const text = composeMessage(uploads, post.text);
     post.mayBeStored = true;
     storeOutbox(outbox);
     try {
@@ -92,10 +149,7 @@ async function sendChannelPosts(outbox, channel, onStored) {
         post.failure = error.message;
         return;
       }
-      const texts = [...getPosts().map((refused) => refused.text), outbox.drafts.get(channel)];
-      outbox.queue = outbox.queue.filter((other) => other.channel !== channel);
-      writeDraft(outbox, channel, texts.filter(Boolean).join("\n"));
-      showNotice("error", error.message);
+      returnPosts(outbox, channel, error.message);
     }
   }
 }
@@ -118,8 +172,14 @@ input.onkeydown = (event) => {
     getElement("post-button").click();
   }
 };
+getElement("attach-button").onclick = () => getElement("attach-file").click();
+getElement("attach-file").onchange = createHandler(({ target }) => {
+  const files = [...target.files];
+  target.value = "";
+  files.forEach(attachFile);
+});
 addEventListener("beforeunload", (event) => {
-  if ([...outboxesByMember.values()].some(({ queue, isStored }) => queue.length > 0 || !isStored)) {
+  if ([...outboxesByMember.values()].some(({ queue, uploads, isStored }) => queue.length > 0 || uploads.some(isUploading) || !isStored)) {
     event.preventDefault();
   }
 });

@@ -1,21 +1,18 @@
 // The selected channel's history and its unsaved posts.
 
-import { createMessageBody, putAttachment } from "./dashboard-attachments.js";
+import { createMessageBody } from "./dashboard-attachments.js";
 import {
-  ACCESS_TEXTS, callApi, createChannelLabel, createElement, createHandler, createIdentifier, getChannelPath, getElement, isPrivateChannel,
+  ACCESS_TEXTS, callApi, createChannelLabel, createElement, createHandler, createIdentifier, getElement, isPrivateChannel,
   renderList, setText, showNotice, storeValue,
 } from "./dashboard-common.js";
-import { bindDraft, getQueuedPosts, selectOutbox, sendQueuedPosts, showDraft, submitDraft } from "./dashboard-drafts.js";
+import { getQueuedPosts, renderUploads, selectOutbox, sendQueuedPosts, showDraft, submitDraft } from "./dashboard-drafts.js";
+import { PAGE_SIZE, PAGE_TIMEOUT_MS, fetchHistory, fetchState } from "./dashboard-history.js";
 
-const PAGE_SIZE = 50;
-const MAX_PAGE_SIZE = 1000;
 const HOLDER_COUNT = 3;
 /** Names, revocations and keys change messages without changing the channel's status. */
 const RELOAD_INTERVAL_MS = 5000;
 /** On a slow connection, the interval is at least this multiple of a reload's duration. */
 const RELOAD_PAUSE_FACTOR = 10;
-/** A page may wait for the channel's index, or follow many unreadable messages. */
-const PAGE_TIMEOUT_MS = 30000;
 /** Layout of arbitrary bytes takes seconds for each message. */
 const MAX_BINARY_BYTES = 256;
 
@@ -23,6 +20,8 @@ const list = getElement("messages");
 
 let nodeStatus = null;
 let view = null;
+/** The list's scrollTop when a live view was last at its end. */
+let liveScrollTop = 0;
 
 /**
  * The selected channel, and what is loaded of it. Messages are newest first, and the newest unsaved posts oldest first.
@@ -32,11 +31,13 @@ let view = null;
  */
 function createView(channel) {
   showDraft(channel);
+  getElement("before-time").value = "";
   getElement("channel-name").replaceChildren(createChannelLabel(channel ?? ""), "");
   return {
     channel, messages: [], posts: [], unsavedCount: 0, statesById: new Map(), next: null, isComplete: false, isLive: true, version: "",
     reloadTimeMs: 0, requestedCount: PAGE_SIZE, unreachedId: null, storedCount: 0, isRefreshing: false, lastUpdate: Promise.resolve(),
-    beforeMs: null,
+    beforeMs: null, hasLoaded: false, endsAtEmptyPage: false, queuedStateIds: new Set(), isFetchingStates: false, stateFailure: null,
+    peerIds: "", retryTimeMs: 0, retryDelayMs: RELOAD_INTERVAL_MS,
   };
 }
 
@@ -74,13 +75,16 @@ function describeUnsavedPost(post) {
   if (nodeStatus.state === "offline") {
     return "not yet saved: this device is offline";
   }
-  return post === undefined
-    ? "not yet saved"
-    : `not yet saved: ${post.holderCount} of ${HOLDER_COUNT} holders; links: ${nodeStatus.links.length}`;
+  const counts = post === undefined ? "" : `: ${post.holderCount} of ${HOLDER_COUNT} holders; links: ${nodeStatus.links.length}`;
+  const limitedCount = getChannelStatus(view.channel)?.limitedPeerCount ?? 0;
+  return `not yet saved${counts}${limitedCount === 0 ? "" : `; peers that are no holders because of a limit: ${limitedCount}`}`;
 }
 
 /** Only the node's own answer makes a post "saved". */
 function describeState(message) {
+  if (message.progress) {
+    return `waiting for ${message.progress}`;
+  }
   if (message.key !== undefined) {
     return message.failure === undefined ? "sending" : `not yet confirmed, retrying: ${message.failure}`;
   }
@@ -140,21 +144,39 @@ function collectItems() {
   return [...history, ...ownPosts.map((post) => ({ ...post, author: nodeStatus.id }))];
 }
 
+/** Returns why the list may lack messages, or "" if the node has reported it as complete. */
+function describeIncompleteHistory({ priority, syncState, missingCount, limited, access }) {
+  if (priority === "paused") {
+    return "Paused: this device fetches no backlog, so messages may be missing.";
+  }
+  if (syncState === "behind" && priority !== "on-demand") {
+    return `Catching up. Messages that are still missing from this history: ${missingCount.toLocaleString()}`;
+  }
+  if (view.isComplete || !view.hasLoaded) {
+    return "";
+  }
+  if (limited && access === "readable") {
+    return "Messages are out of reach: this device keeps only a part of the channel, and no holder has supplied the rest.";
+  }
+  return "The node cannot confirm that this list is complete.";
+}
+
+/** No note hides another. */
 function describeChannelProblem(status) {
   if (status === null) {
     return "";
   }
-  if (view.beforeMs !== null) {
-    return `These messages are from before ${new Date(view.beforeMs).toLocaleString()}.`;
-  }
-  if (isDetached(view)) {
-    return "Too many newer messages have arrived to list them here. Go back to the live messages, and page back from there.";
-  }
-  if (status.priority === "on-demand" && status.access === "readable") {
-    return "On demand: these messages come from a peer. Select the channel again for newer ones.";
-  }
-  const missingText = `Catching up. Messages that are still missing from this history: ${status.missingCount.toLocaleString()}`;
-  return ACCESS_TEXTS[status.access]?.detail ?? (status.syncState === "behind" && status.priority !== "paused" ? missingText : "");
+  const notes = [
+    ACCESS_TEXTS[status.access]?.detail,
+    view.beforeMs !== null && `These messages are from before ${new Date(view.beforeMs).toLocaleString()}.`,
+    view.beforeMs === null && isDetached(view) &&
+      "Too many newer messages have arrived to list them here. Go back to the live messages, and page back from there.",
+    status.priority === "on-demand" && "On demand: select the channel again for newer messages.",
+    view.endsAtEmptyPage && "The last page had nothing to list. Older messages may follow.",
+    view.stateFailure !== null && `Cannot read the state of own posts: ${view.stateFailure}.`,
+    describeIncompleteHistory(status),
+  ];
+  return notes.filter(Boolean).join(" ");
 }
 
 function renderMessages() {
@@ -172,14 +194,21 @@ function renderMessages() {
   getElement("post-text").disabled = view.channel === null;
   getElement("older-button").disabled = view.next === null || status === null;
   getElement("newest-button").hidden = view.isLive;
+  renderUploads();
   // The browser's scroll anchoring loses the position if it has selected a gap that is then filled.
   const anchor = view.isLive ? undefined : findFirstVisibleItem();
   const anchorTop = anchor && getItemTop(anchor);
   renderList(list, collectItems(), ({ id, key }) => id ?? key, createMessageItem, updateMessageItem);
-  if (view.isLive) {
-    list.scrollTop = list.scrollHeight;
-  } else if (anchor?.isConnected && Math.abs(getItemTop(anchor) - anchorTop) >= 1) {
+  scrollLiveView();
+  if (anchor?.isConnected && Math.abs(getItemTop(anchor) - anchorTop) >= 1) {
     list.scrollTop += getItemTop(anchor) - anchorTop;
+  }
+}
+
+function scrollLiveView() {
+  if (view?.isLive) {
+    list.scrollTop = list.scrollHeight;
+    liveScrollTop = list.scrollTop;
   }
 }
 
@@ -199,45 +228,40 @@ function findOldestVisibleId(target) {
 }
 
 /**
- * Returns the messages that precede before, a position or a time, or the newest ones if that is null: messageCount of them, and
- * up to MAX_PAGE_SIZE more until requiredId is among them.
+ * Queues a request for the state of each listed own message that has none, and with asksAgain also of those that are not saved. A saved
+ * post becomes unsaved when its holders are revoked. The status then counts it, although the list of posts omits it.
  */
-async function fetchHistory(channel, before, messageCount, requiredId = null) {
-  const history = { messages: [], next: before, isComplete: true };
-  const getMissingCount = () => {
-    const hasRequired = requiredId === null || history.messages.some(({ id }) => id === requiredId);
-    const shortfall = messageCount - history.messages.length;
-    return shortfall > 0 || hasRequired ? shortfall : Math.min(PAGE_SIZE, shortfall + MAX_PAGE_SIZE);
-  };
-  do {
-    const parameter = typeof history.next === "number" ? "before_time" : "before";
-    const query = history.next === null ? "" : `&${parameter}=${encodeURIComponent(history.next)}`;
-    const path = `${getChannelPath(channel)}/history?limit=${Math.min(MAX_PAGE_SIZE, getMissingCount())}&preview=true${query}`;
-    const page = await callApi("GET", path, { timeoutMs: PAGE_TIMEOUT_MS });
-    history.messages.push(...page.messages);
-    history.next = page.next;
-    history.isComplete &&= page.complete;
-  } while (history.next !== null && getMissingCount() > 0);
-  return history;
-}
-
-/**
- * Asks for the state of each listed own message that has none, and with asksAgain also of those that are not saved. A saved post
- * becomes unsaved when its holders are revoked. The status then counts it, although the list of posts omits it.
- */
-async function fetchStates(target, asksAgain) {
+function queueStateRequests(target, asksAgain) {
   const postIds = new Set(target.posts.map(({ id }) => id));
   const hasUnlistedPosts = target.unsavedCount > target.posts.length;
-  for (const { id, author } of [...target.messages]) {
+  for (const { id, author } of target.messages) {
     const needsState = asksAgain ? hasUnlistedPosts || target.statesById.get(id) !== "saved" : !target.statesById.has(id);
-    if (author === nodeStatus.id && !postIds.has(id) && needsState && target === view) {
-      const { state } = await callApi("GET", `${getChannelPath(target.channel)}/messages/${id}`).catch((error) => {
-        if (error.code !== "unknown_message") {
-          throw error;
-        }
-        return { state: "unknown" };
-      });
-      target.statesById.set(id, state);
+    if (author === nodeStatus.id && !postIds.has(id) && needsState) {
+      target.queuedStateIds.add(id);
+    }
+  }
+  if (!target.isFetchingStates) {
+    target.isFetchingStates = true;
+    fetchStates(target).finally(() => (target.isFetchingStates = false));
+  }
+}
+
+/** Runs beside the updates of target, because it needs a round trip for each message. Messages without a state go first. */
+async function fetchStates(target) {
+  const { queuedStateIds, statesById } = target;
+  target.stateFailure = queuedStateIds.size === 0 ? null : target.stateFailure;
+  while (queuedStateIds.size > 0 && target === view) {
+    const id = [...queuedStateIds].find((queuedId) => !statesById.has(queuedId)) ?? queuedStateIds.values().next().value;
+    queuedStateIds.delete(id);
+    try {
+      if (target.messages.some((message) => message.id === id)) {
+        statesById.set(id, await fetchState(target.channel, id));
+      }
+      target.stateFailure = null;
+    } catch (error) {
+      target.stateFailure = error.message;
+      queuedStateIds.add(id);
+      return;
     }
   }
 }
@@ -249,10 +273,20 @@ function queueUpdate(update) {
   return target.lastUpdate;
 }
 
+/** Returns whether history is incomplete, and lacks a listed message that a limited device has had from a peer. */
+function lacksPeerMessages(target, history) {
+  const ids = new Set(history.messages.map(({ id }) => id));
+  return !history.isComplete && getChannelStatus(target.channel)?.limited && target.messages.some(({ id, preview }) => preview && !ids.has(id));
+}
+
 /** Returns the fields of target that a new read of its history changes. */
-async function reloadHistory(target) {
+async function reloadHistory(target, isOnDemand) {
   if (target.isLive) {
-    return { ...(await fetchHistory(target.channel, null, PAGE_SIZE)), requestedCount: PAGE_SIZE, unreachedId: null, beforeMs: null };
+    const history = await fetchHistory(target.channel, null, PAGE_SIZE);
+    const hasNoPeerPage = isOnDemand && !history.messages.some(({ preview }) => preview);
+    return hasNoPeerPage && !isDetached(target) && lacksPeerMessages(target, history)
+      ? { isComplete: false }
+      : { ...history, requestedCount: PAGE_SIZE, unreachedId: null, beforeMs: null };
   }
   if (target.beforeMs !== null) {
     return {};
@@ -265,6 +299,9 @@ async function reloadHistory(target) {
   }
   const history = await fetchHistory(target.channel, null, target.requestedCount, anchorId);
   const findIndex = (messageId) => history.messages.findIndex(({ id }) => id === messageId);
+  if (lacksPeerMessages(target, history)) {
+    return { isComplete: false };
+  }
   if (isPreview && findIndex(anchorId) < 0 && !history.isComplete) {
     return {};
   }
@@ -285,9 +322,14 @@ async function reloadView(target) {
   const { storedCount, isLive } = target;
   const startTimeMs = performance.now();
   const status = getChannelStatus(target.channel);
-  const { messageCount, missingCount, floorOffset, syncState, access, unsavedCount } = status ?? {};
-  const version = [messageCount, missingCount, floorOffset, syncState, access, unsavedCount].join();
-  const isDue = version !== target.version || startTimeMs >= target.reloadTimeMs;
+  const { messageCount, missingCount, floorOffset, syncState, access, unsavedCount, priority } = status ?? {};
+  const version = [messageCount, missingCount, floorOffset, syncState, access, unsavedCount, priority].join();
+  // Each read of an on-demand channel downloads its pages. Only a change causes one, or the retry of an incomplete list.
+  const isOnDemand = priority === "on-demand";
+  const peerIds = nodeStatus.links.map(({ peer }) => peer).sort().join();
+  const isRetryDue = isOnDemand && !target.isComplete && (peerIds !== target.peerIds || startTimeMs >= target.retryTimeMs);
+  const isDue = version !== target.version || startTimeMs >= target.reloadTimeMs || isRetryDue;
+  const isHistoryDue = isOnDemand ? version !== target.version || isRetryDue : isDue;
   // The number of holders changes without the status.
   if (!isDue && target.unsavedCount === 0) {
     return;
@@ -300,24 +342,29 @@ async function reloadView(target) {
   const postIds = new Set(posts.map(({ id }) => id));
   const isPublished = (post) => !postIds.has(post.id) || posts.some(({ id, inHistory }) => id === post.id && inHistory);
   const appendedPosts = target.posts.filter((post) => isAppended(target, post));
-  const needsHistory = status !== null && (isLive || !target.isComplete || isAtEnd()) && (isDue || appendedPosts.some(isPublished));
-  const history = needsHistory ? await reloadHistory(target) : {};
+  const needsHistory = status !== null && (isLive || !target.isComplete || isAtEnd()) && (isHistoryDue || appendedPosts.some(isPublished));
+  const history = needsHistory ? await reloadHistory(target, isOnDemand) : {};
   if (storedCount !== target.storedCount || isLive !== target.isLive) {
     return;
   }
   if (history.messages === undefined) {
     // No read of the history has listed these, and they stay in view with their state.
-    const finishedPosts = appendedPosts.filter(({ id }) => !postIds.has(id) && status === null);
+    const finishedPosts = appendedPosts.filter(({ id }) => !postIds.has(id) && (status === null || history.isComplete === false));
     target.messages.unshift(...finishedPosts.map((post) => ({ ...post, author: nodeStatus.id })).reverse());
     posts.forEach((post) => (post.wasAppended = appendedPosts.some(({ id }) => id === post.id)));
   }
   Object.assign(target, { posts, unsavedCount: count, version }, history);
+  if (isHistoryDue) {
+    const isBackoff = !target.isComplete && peerIds === target.peerIds && startTimeMs >= target.retryTimeMs;
+    target.retryDelayMs = isBackoff ? 2 * target.retryDelayMs : RELOAD_INTERVAL_MS;
+    Object.assign(target, { peerIds, retryTimeMs: performance.now() + target.retryDelayMs });
+  }
   if (isDue) {
     const endTimeMs = performance.now();
     target.reloadTimeMs = endTimeMs + Math.max(RELOAD_INTERVAL_MS, RELOAD_PAUSE_FACTOR * (endTimeMs - startTimeMs));
   }
   renderMessages();
-  await fetchStates(target, isDue);
+  queueStateRequests(target, isDue);
 }
 
 /** Repeats unsent posts, and reloads what the status shows to have changed. Returns false if an earlier call is still loading. */
@@ -351,13 +398,13 @@ async function showOlderMessages(target) {
   const older = await fetchHistory(target.channel, target.next, PAGE_SIZE);
   const messages = [...target.messages, ...older.messages];
   const isComplete = target.isComplete && older.isComplete;
-  Object.assign(target, { messages, next: older.next, isComplete, isLive: false, requestedCount: messages.length });
+  Object.assign(target, older, { messages, isComplete, isLive: false, requestedCount: messages.length });
   const firstItem = list.firstChild;
   renderMessages();
   if (target === view && firstItem?.isConnected) {
     list.scrollTop += firstItem.getBoundingClientRect().bottom - list.getBoundingClientRect().bottom;
   }
-  await fetchStates(target, false);
+  queueStateRequests(target, false);
 }
 
 /** Replaces the list with the page that ends at timeMs. */
@@ -368,20 +415,29 @@ async function showMessagesBefore(target, timeMs) {
     renderMessages();
     list.scrollTop = list.scrollHeight;
   }
-  await fetchStates(target, false);
+  queueStateRequests(target, false);
 }
 
 function setLive(isLive) {
   if (view.isLive !== isLive) {
     Object.assign(view, { isLive, version: "" });
+    getElement("before-time").value = "";
     renderMessages();
   }
 }
 
+// An attachment changes the list's height. Only a scroll upwards ends a live view, since the event of the page's own scroll can follow that change.
+new MutationObserver((records) => records.some(({ target }) => target.matches(".attachment")) && scrollLiveView())
+  .observe(list, { childList: true, subtree: true });
+list.addEventListener("load", scrollLiveView, { capture: true });
 list.onscroll = () => {
-  if (!isAtEnd()) {
-    setLive(false);
-  } else if (!view.isLive) {
+  if (view.isLive) {
+    if (isAtEnd()) {
+      liveScrollTop = list.scrollTop;
+    } else if (list.scrollTop < liveScrollTop) {
+      setLive(false);
+    }
+  } else if (isAtEnd()) {
     Object.assign(view, { version: "", requestedCount: Math.max(PAGE_SIZE, view.messages.length) });
   }
 };
@@ -390,15 +446,6 @@ getElement("post-form").onsubmit = createHandler(() => {
   setLive(true);
   sendQueuedPosts(addStoredPost);
   renderMessages();
-});
-getElement("attach-button").onclick = () => getElement("attach-file").click();
-getElement("attach-file").onchange = createHandler(async ({ target }) => {
-  const [file] = target.files;
-  const appendText = bindDraft();
-  target.value = "";
-  if (file !== undefined) {
-    appendText(`${file.name} ${await putAttachment(view.channel, file)}`);
-  }
 });
 getElement("older-button").onclick = createHandler(() => queueUpdate(showOlderMessages));
 getElement("before-time").onchange = createHandler(({ target: input }) => {

@@ -2,12 +2,14 @@
 
 import {
   ACCESS_TEXTS, callApi, createChannelLabel, createElement, createHandler, createIdentifier, getChannelPath, getElement, renderList, setText,
-  showNotice, showPrivateIds, storeValue,
+  showNotice, showPrivateIds, storeValue, verifyNode,
 } from "./dashboard-common.js";
 import { applyStatus, getSelectedChannel, refreshMessages, selectChannel } from "./dashboard-messages.js";
 
 const STATUS_INTERVAL_MS = 500;
 const CONFIRMATION_TIMEOUT_MS = 5000;
+const MIN_LIMIT_MIB = 8;
+const MAX_LIMIT_MIB = 2 ** 32;
 
 let nodeStatus = null;
 /** An error is outdated once the node's state, or the access to a channel, has changed. */
@@ -23,9 +25,16 @@ function createSvgElement(tag, attributes, ...children) {
 const createRow = (...cells) => createElement("tr", {}, ...cells.map((cell) => createElement("td", {}, cell)));
 const sleep = (delayMs) => new Promise((resolve) => setTimeout(resolve, delayMs));
 
+/** A held Enter key clicks a button repeatedly. */
+function ignoreRepeatedEnter(event) {
+  if (event.repeat && event.key === "Enter") {
+    event.preventDefault();
+  }
+}
+
 function createChannelRow(name) {
   const createButton = (text, action) =>
-    createElement("button", { className: "text-button", onclick: createHandler(action) }, text);
+    createElement("button", { className: "text-button", onclick: createHandler(action), onkeydown: ignoreRepeatedEnter }, text);
   return createRow(
     Object.assign(createButton(createChannelLabel(name), () => selectChannel(name)), { title: name }),
     "",
@@ -51,8 +60,8 @@ async function confirmUnfollow(name, { target: button, detail: clickCount }) {
 const formatMebibytes = (byteCount) => (byteCount / 2 ** 20).toLocaleString(undefined, { maximumFractionDigits: 1 });
 
 function updateChannelRow(row, name) {
-  const { messageCount, missingCount, syncState, priority, access, storedBytes, maxBytes } = nodeStatus.channels[name];
-  setText(row.cells[3], `${formatMebibytes(storedBytes)}${maxBytes > 0 ? ` of ${formatMebibytes(maxBytes)}` : ""} MiB`);
+  const { messageCount, missingCount, syncState, priority, access, storedBytes, maxBytes, limited } = nodeStatus.channels[name];
+  setText(row.cells[3], `${formatMebibytes(storedBytes)}${maxBytes > 0 ? ` of ${formatMebibytes(maxBytes)}` : ""} MiB${limited ? ", not a holder" : ""}`);
   row.cells[0].firstChild.ariaCurrent = String(name === getSelectedChannel());
   setText(row.cells[1], messageCount?.toLocaleString() ?? "?");
   if (access !== "readable") {
@@ -122,6 +131,7 @@ function showState(state) {
 async function refreshStatus() {
   const token = sessionStorage.getItem("token");
   try {
+    await verifyNode(token);
     nodeStatus = await callApi("GET", "/v1/status", { token });
   } catch (error) {
     showState("unreachable");
@@ -144,7 +154,7 @@ async function refreshStatus() {
 
 /** Refuses the permanent API token, because the page would send it to the next program on this port. */
 function storeToken(token) {
-  const isValid = /^dashboard\.[\w-]+$/.test(token);
+  const isValid = /^dashboard\.[\w-]+\.[\w-]+$/.test(token);
   showNotice("status-error", isValid ? "" : "Expected the URL that `baltic dashboard` prints. The page does not take the API token.");
   if (isValid) {
     storeValue("token", token);
@@ -160,6 +170,12 @@ function showSections() {
   for (const id of ["main", "state", "toggle-online"]) {
     getElement(id).hidden = !hasToken || nodeStatus === null;
   }
+}
+
+function showLimitWarning() {
+  const hasLimit = getElement("follow-limit").value !== "";
+  const warning = "A limit is permanent: this device stops being a holder of the channel, and a later limit of 0 does not undo that.";
+  showNotice("limit-warning", hasLimit ? `${warning} A post is saved only once three other members without a limit have it.` : "");
 }
 
 async function pollStatus() {
@@ -182,9 +198,15 @@ function importToken() {
 }
 
 getElement("token-form").onsubmit = createHandler(() => {
-  storeToken(getElement("token").value.trim().replace(/^.*#token=/, ""));
+  const [, origin, token] = getElement("token").value.trim().match(/^(?:(.*?)\/?#token=)?(.*)$/s);
   getElement("token").value = "";
+  // The node has moved, so its valid token would reach the next owner of this page's port.
+  if (origin && origin !== location.origin) {
+    throw new Error(`Expected a URL at ${location.origin}, got one at ${origin}. Open it in a new tab. Behind a tunnel, paste only its token.`);
+  }
+  storeToken(token);
 });
+getElement("follow-form").oninput = showLimitWarning;
 getElement("follow-form").onsubmit = createHandler(async () => {
   const channel = getElement("follow-name").value.trim().normalize("NFC");
   if (/\(\s*private\s*\)/i.test(channel)) {
@@ -192,12 +214,22 @@ getElement("follow-form").onsubmit = createHandler(async () => {
   }
   const priority = getElement("follow-priority").value;
   const limit = getElement("follow-limit").value;
+  if (Number(limit) !== 0 && (limit < MIN_LIMIT_MIB || limit > MAX_LIMIT_MIB)) {
+    throw new Error(`The limit must be 0, or from ${MIN_LIMIT_MIB} to ${MAX_LIMIT_MIB.toLocaleString()} MiB, got ${limit} MiB.`);
+  }
+  const path = getChannelPath(channel);
   const query = new URLSearchParams({ ...(priority && { priority }), ...(limit && { max_bytes: limit * 2 ** 20 }) });
   const previousChannel = getSelectedChannel();
   selectChannel(channel);
   getElement("follow-form").reset();
-  await callApi("PUT", `${getChannelPath(channel)}${priority || limit ? `?${query}` : ""}`).catch((error) => {
-    getElement("follow-name").value ||= channel;
+  showLimitWarning();
+  await callApi("PUT", `${path}${priority || limit ? `?${query}` : ""}`).catch((error) => {
+    if (getElement("follow-name").value === "") {
+      getElement("follow-name").value = channel;
+      getElement("follow-priority").value = priority;
+      getElement("follow-limit").value = limit;
+      showLimitWarning();
+    }
     // A text that the user has begun meanwhile must not move to another channel.
     const input = getElement("post-text");
     if (error.isRefusal && previousChannel !== null && getSelectedChannel() === channel && input.value === "" && document.activeElement !== input) {

@@ -684,7 +684,9 @@ class ApiServerTest {
             "/dashboard-attachments.js",
             "/dashboard-common.js",
             "/dashboard-drafts.js",
+            "/dashboard-history.js",
             "/dashboard-messages.js",
+            "/dashboard-uploads.js",
             "/openapi.json")
         .forEach(path -> routes.put("GET " + path, Set.of()));
     for (Map.Entry<String, JsonNode> path : document.path("paths").properties()) {
