@@ -11,11 +11,13 @@ import static io.balticrelay.testbed.simulator.Simulations.runUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.identity.DeviceClass;
 import io.balticrelay.protocol.link.Hello;
 import io.balticrelay.protocol.overlay.NatType;
 import io.balticrelay.protocol.reconciliation.RequestedComparison;
 import io.balticrelay.protocol.signaling.Offer;
 import io.balticrelay.testbed.workload.Event;
+import io.balticrelay.testbed.workload.LocalNetwork;
 import io.balticrelay.testbed.workload.Micros;
 import java.util.List;
 import java.util.Objects;
@@ -62,6 +64,26 @@ class StarvedProcessTest {
                   .mapToLong(phone -> getCounter(simulation, phone, "handshakes_timed_out"))
                   .sum())
           .isLessThan(5);
+      finishCleanly(simulation);
+    }
+  }
+
+  /** The phones' handshakes with one another must not delay those with the fleet. */
+  @Test
+  void starvedSiteIsNoIsland() {
+    Scenario scenario = new Scenario("starved site", 1, 120);
+    addHealthyFleet(scenario);
+    LocalNetwork site = new LocalNetwork(1024, false, "site");
+    for (int index = 0; index < 10; index++) {
+      int phone =
+          scenario.addDevice(
+              DeviceClass.PHONE, NatType.CONE, Scenario.PHONE_LINK, true, site, CHANNELS);
+      scenario.addOffline(14, phone, Event.OfflineMode.KILL);
+      scenario.addOnline(34, phone, Event.Disk.INTACT);
+    }
+    SimulationOptions options =
+        SimulationOptions.DEFAULT.withCpuLimit(new CpuLimit(1, 0, 0.06, 1_500_000));
+    try (Simulation simulation = new Simulation(scenario.build(), options)) {
       finishCleanly(simulation);
     }
   }
