@@ -92,13 +92,15 @@ final class ArchiveClient {
     return context.getRunningMillis() < comparisonDeadlineMillis && hasUncomparedArchive();
   }
 
-  /** Returns whether any neighbor has advertised an archive since the channel was opened. */
+  /**
+   * Returns whether any archive has reported a message since the channel was opened. A replica of
+   * empty archives would retire within a minute.
+   */
   boolean hasSeenArchive() {
     return hasSeenArchive;
   }
 
   void onAdvertisement(Link link) {
-    hasSeenArchive = true;
     archives.add(link);
     openArchives.add(link);
     visitedArchives.remove(link);
@@ -183,6 +185,8 @@ final class ArchiveClient {
         continue;
       }
       attempts.remove(link);
+      StatusFrame status = peer.getStatus();
+      hasSeenArchive |= status != null && status.messageCount() > 0;
       // The second match in a row shows that the archive has answered with no further grant.
       boolean isMatched = hasSameStatements(peer) && !matchedPeers.add(peer);
       if (!channel.isCaughtUp()
