@@ -63,7 +63,7 @@ final class EarlyReaderSteps {
       world.runFor(world.drawLogUniform(5_000));
       double mbitPerSecond = 0.1 * (double) world.drawLogUniform(50);
       world.traceStep("%s has a link of %.2f Mbit/s", cache, mbitPerSecond);
-      cache.host.setLink(new AccessLink(mbitPerSecond, mbitPerSecond, 40, 0, 1_000));
+      world.setLink(cache, new AccessLink(mbitPerSecond, mbitPerSecond, 40, 0, 1_000));
       cache.setDisconnected(false);
       world.runFor(world.drawLogUniform(20_000));
     }

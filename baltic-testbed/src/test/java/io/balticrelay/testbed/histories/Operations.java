@@ -293,7 +293,7 @@ final class Operations {
   private void slowLink(Device device) {
     double mbitPerSecond = 0.05 * (double) world.drawLogUniform(20);
     world.traceStep("%s has a link of %.2f Mbit/s", device, mbitPerSecond);
-    device.host.setLink(new AccessLink(mbitPerSecond, mbitPerSecond, 40, 1, 1_000));
+    world.setLink(device, new AccessLink(mbitPerSecond, mbitPerSecond, 40, 1, 1_000));
   }
 
   private void signPolicy(Device device) {

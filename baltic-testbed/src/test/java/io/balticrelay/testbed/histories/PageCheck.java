@@ -36,7 +36,7 @@ final class PageCheck {
     hasOneWrongClockAtMost =
         world.devices.stream().filter(other -> other.hasHadWrongClock).count() <= 1;
     HistoryQuery query = firstQuery.withLimit(4 + (int) world.drawLogUniform(500));
-    History page = world.awaitResult(device.getNode().readHistory(channel.name, query));
+    History page = readPage(channel, query);
     boolean areAllComplete = true;
     while (true) {
       areAllComplete &= page.isComplete();
@@ -46,13 +46,25 @@ final class PageCheck {
       if (page.next() == null) {
         break;
       }
-      page =
-          world.awaitResult(
-              device.getNode().readHistory(channel.name, query.withBefore(page.next())));
+      page = readPage(channel, query.withBefore(page.next()));
     }
     isComplete = areAllComplete;
     Collections.reverse(posts);
     checkOrder();
+  }
+
+  /** A page from a peer waits while its bytes arrive, and shares a slow link with the backlogs. */
+  private History readPage(ModelChannel channel, HistoryQuery query) {
+    double mbitPerSecond =
+        world.slowLinks.entrySet().stream()
+            .filter(link -> link.getKey().isRunning())
+            .mapToDouble(link -> link.getValue().downMbitPerSecond())
+            .min()
+            .orElse(Double.POSITIVE_INFINITY);
+    long bitCount = world.posts.stream().mapToLong(post -> 8L * post.payloadText.length()).sum();
+    return world.awaitResult(
+        device.getNode().readHistory(channel.name, query),
+        (long) (bitCount / (1_000 * mbitPerSecond)));
   }
 
   private void addPost(ModelPost post) {

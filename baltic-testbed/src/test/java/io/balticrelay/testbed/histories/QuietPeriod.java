@@ -45,7 +45,7 @@ final class QuietPeriod {
     world.traceStep("QUIET PERIOD of %s", onlineDevices);
     world.network.setPartition(null);
     for (Device device : onlineDevices) {
-      device.host.setLink(Device.NORMAL_LINK);
+      world.setLink(device, Device.NORMAL_LINK);
       device.bringOnline();
       device.store.heldPosts.stream()
           .filter(
