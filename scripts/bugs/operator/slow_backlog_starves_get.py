@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A phone fetches a backlog from one member with a slow uplink; the get of a photo from other holders takes minutes on an idle downlink.
+"""A phone fetches a backlog from one member with a slow uplink; the get of a photo from other holders runs at 1 to 6 KB/s on an idle downlink.
 
 Kind: hang
 Trigger: plain use
