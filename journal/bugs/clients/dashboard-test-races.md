@@ -14,3 +14,4 @@
   `pagesBackAndShowsWholeMessages` exceeded its 90 s while still loading, because the page asks for the state of each own post in turn.
 - **Fix of that timeout:** Those requests ran in the view's queue of updates, so each older page waited for up to 182 of them. They now run beside it.
   `DashboardChannelIT.pagesBackWhileTheStatesOfOwnPostsAreLoading` answers none of them, and timed out before.
+  With random delays of up to 900 ms before and after every request, `pagesBackAndShowsWholeMessages` timed out in its one run before the fix, and took 21 and 27 s after it.
