@@ -7,7 +7,8 @@ Promise: docs/retention.md: an extension exits with 0 "once three other members 
 Got: All four holders are online and have the new period. The command exits with 1 and advises to bring the holders online, and a sync returns
   at its timeout with an unsavedCount of 1. The device is a follower of a channel without posts, or (--on-demand) an on-demand follower of one with posts.
 Cause: StatementSaver.hasMissedHolders requires a PolicyRecord for each version that the new record names. A policy of release 0.2.0 has no
-  record, so PolicyRecord.lacksNamedRecord stays true, and no acknowledgement is requested while the log is empty.
+  record, so PolicyRecord.lacksNamedRecord stays true, and no acknowledgement is requested while the log is empty. A policy that was
+  signed and never submitted has the same effect (--unsubmitted).
 Fix: Accept a named version whose policy this device has had itself, or count a peer that is caught up and has messages.
 """
 
@@ -21,15 +22,21 @@ from operator_support import get_floor, get_launcher, poll_condition, require_pr
 
 
 def run_scenario(lab: Lab) -> str:
-    """--control sets the first period with this build. --on-demand submits through an on-demand follower of a channel with posts."""
+    """--control sets the first period with this build. --on-demand submits through an on-demand follower of a channel with posts.
+
+    --unsubmitted uses only this build, and first signs a policy that no node receives.
+    """
+    is_unsubmitted = "--unsubmitted" in sys.argv
     is_on_demand = "--on-demand" in sys.argv
     launcher = lab.launcher
-    if not IS_CONTROL:
+    if not IS_CONTROL and not is_unsubmitted:
         lab.launcher = get_launcher("BALTIC_0_2_0")
     holders = [lab.add_contact(f"holder{index}") for index in range(4)]
     start_connected(holders)
     if is_on_demand:
         post_text(holders[0], CHANNEL, "post")
+    if is_unsubmitted:
+        lab.run_command(["channel", "set-retention", CHANNEL, "--days", "3", "--deployment", str(lab.directory / "authority")], "policy")
     set_retention(lab, holders[0], 7)
     poll_condition(lambda: all(get_floor(node)["retentionDays"] == 7 for node in holders), 20)
     stop_nodes(holders)
