@@ -11,8 +11,13 @@ from typing import Any
 
 PLAINTEXT_MARKER = "PLAINTEXT-MARKER"
 ATTACHMENT_KINDS = dict.fromkeys(
-    ("attachment_reply", "attachment_corrupt", "attachment_holder_lacks", "attachment_forgotten", "attachment_never_saved", "attachment_lost"), "attachments.md"
+    (
+        "attachment_reply", "attachment_corrupt", "attachment_holder_lacks", "attachment_forgotten", "attachment_never_saved", "attachment_lost",
+        "attachment_stored_again", "attachment_slow_resave",
+    ),
+    "attachments.md",
 )
+RESAVE_TIMEOUT_S = 60.0
 
 Event = dict[str, Any]
 
@@ -27,6 +32,10 @@ class Attachment:
     saved_time: float = math.inf
     last_saved_time: float = 0
     holders: list[str] = field(default_factory=list)  # Those of the last `saved` reply.
+    holder_times: dict[str, float] = field(default_factory=dict)  # holder -> the first `saved` reply that names it, since the last `stored`
+    stored_again_time: float = math.inf  # The first `stored` reply after the last `saved` one.
+    resave_count: int = 0
+    resave_causes: set[object] = field(default_factory=set)  # Each explains one return to `stored`.
     holder_disks: dict[str, float] = field(default_factory=dict)  # disk -> the time of the first reply that names it
     deletion_time: float = math.inf  # The start of the author's first request that may have deleted it.
 
@@ -87,17 +96,41 @@ class AttachmentChecks:
                 if not self._is_expired(attachment, event["time"]):
                     self._report("attachment_forgotten", event, "has no state")
             elif attachment.saved_time < event["start"] and not self._may_be_saved_again(attachment, event):
-                self._report("attachment_reply", event, f"is stored; it was saved at {attachment.saved_time}")
+                self._report("attachment_stored_again", event, f"is stored; it was saved at {attachment.last_saved_time} on {attachment.holders}")
             elif event.get("is_final") and self._is_intact(attachment, put["disk"], event["time"]):
                 self._report("attachment_never_saved", event, "is stored")
+            elif attachment.saved_time < event["start"]:
+                self._check_resave(attachment, event)
 
     def _may_be_saved_again(self, attachment: Attachment, event: Event) -> bool:
-        """An author saves its copy again after a holder's revocation, and after the loss of store/state, which has the receipts."""
-        is_state_lost = any(
-            (fault["disk"], fault["directory"], fault["file"]) == (event["disk"], "store", "state") and attachment.last_saved_time < fault["time"] < event["time"]
-            for fault in self._events["file_fault"]
-        )
-        return is_state_lost or any(self._checker.revocation_times.get(holder, math.inf) < event["time"] for holder in attachment.holders)
+        """An author saves its copy again after a holder's revocation or loss of its copy, and after the loss of store/state, which has the receipts."""
+        causes = [
+            fault["time"] for fault in self._events["file_fault"]
+            if (fault["disk"], fault["directory"], fault["file"]) == (event["disk"], "store", "state") and attachment.last_saved_time < fault["time"] < event["time"]
+        ]
+        causes += [holder for holder in attachment.holders if self._checker.revocation_times.get(holder, math.inf) < event["time"]]
+        causes += self._list_disks_without_copy(attachment, event["time"])
+        attachment.resave_causes.update(causes)
+        return bool(causes) and len(attachment.resave_causes) > attachment.resave_count
+
+    def _list_disks_without_copy(self, attachment: Attachment, time: float) -> list[str]:
+        """Returns the holders' new disks between the put and time that are empty, or from a backup that may precede their receipt."""
+        return [
+            disk for disk, fields in self._checker.disks.items()
+            if fields["node"] in attachment.holders and attachment.put["start"] < fields["time"] < time
+            and (not fields.get("parent") or fields["backup_time"] < attachment.holder_times[fields["node"]])
+        ]
+
+    def _check_resave(self, attachment: Attachment, event: Event) -> None:
+        """An author with its copy and three members in reach has saved it again RESAVE_TIMEOUT_S after the fleet's last loss of a store."""
+        checker, put = self._checker, attachment.put
+        checker.excuses["attachment_stored_during_replacement"] += 1
+        attachment.stored_again_time = min(attachment.stored_again_time, event["time"])
+        loss_times = [fields["time"] for fields in checker.disks.values()] + list(checker.revocation_times.values())
+        start = max([attachment.stored_again_time, *(time for time in loss_times if time < event["time"])])
+        window = checker.get_mask(event["start"] - RESAVE_TIMEOUT_S, event["start"])
+        if start + RESAVE_TIMEOUT_S < event["start"] and checker.quorum_masks[put["node"], put["channel"]] & window == window and self._is_intact(attachment, put["disk"], event["time"]):
+            self._report("attachment_slow_resave", event, f"is stored since {attachment.stored_again_time}")
 
     def _add_holders(self, attachment: Attachment, event: Event) -> None:
         checker, put = self._checker, attachment.put
@@ -106,7 +139,11 @@ class AttachmentChecks:
             self._report("attachment_reply", event, f"has the holders {holders}")
             return
         attachment.saved_time, attachment.last_saved_time = min(attachment.saved_time, event["time"]), event["time"]
-        attachment.holders = holders
+        is_resave = attachment.stored_again_time < event["start"]
+        earlier_times = {} if is_resave else attachment.holder_times
+        attachment.resave_count += is_resave
+        attachment.holders, attachment.stored_again_time = holders, math.inf
+        attachment.holder_times = {holder: earlier_times.get(holder, event["time"]) for holder in holders}
         for holder in holders:
             if checker.budgets.is_limited(holder, put["channel"], put["start"], event["time"], has_option=True):
                 self._report("limited_holder", event, f"is saved on {holder}")

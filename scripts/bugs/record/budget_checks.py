@@ -211,12 +211,13 @@ class Budgets:
         return bool(post.saved_time < walk_start - REACH_S and checker.get_reach_mask(page["node"], post) & window == window)
 
     def _check_pages(self) -> None:
-        """A complete page of a limited device omits nothing in its range, and the final walk through peers has the whole history."""
+        """A complete page omits nothing in its range, and a limited device's final walk through peers has the whole history."""
         checker = self._checker
         for pages in checker.history_walks.values():
             node, channel = pages[0]["node"], pages[0]["channel"]
-            if not self.may_be_limited(node, channel, pages[0]["start"], pages[-1]["time"]) or checker.was_non_member(node, channel):
+            if checker.was_non_member(node, channel):
                 continue
+            is_limited = self.may_be_limited(node, channel, pages[0]["start"], pages[-1]["time"])
             ranks: dict[Post, int] = checker.history_ranks.get(channel, {})
             ordered_posts = [post for post in sorted(ranks, key=ranks.__getitem__) if len({attempt["disk"] for attempt in post.attempts}) == 1]
             location, last_rank = f"{pages[0]['disk']}/{channel} walk {pages[0]['walk']}", -1.0
@@ -230,8 +231,8 @@ class Budgets:
                     and self._is_owed_to_page(post, page, pages[0]["start"], walk_posts)
                 ]
                 if missing:
-                    checker.report("false_complete", f"{location} at {page['time']}, preview={page['preview']}, omits {len(missing)} messages, such as {missing[0].key} (saved {missing[0].saved_time})")
-            if pages[0]["is_final"] and pages[0]["preview"]:
+                    checker.report("false_complete" if is_limited else "complete_page_changed", f"{location} at {page['time']}, preview={page['preview']}, omits {len(missing)} messages, such as {missing[0].key} (saved {missing[0].saved_time})")
+            if is_limited and pages[0]["is_final"] and pages[0]["preview"]:
                 missing = list(self._list_final_posts(channel, checker.get_phase(pages[0]["time"])) - walk_posts)
                 if missing:
                     completeness = [page["reply"]["complete"] for page in pages]

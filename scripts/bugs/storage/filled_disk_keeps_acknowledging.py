@@ -5,7 +5,7 @@ Kind: promise
 Trigger: ordinary fault
 Promise: S8
 Got: With 3 MiB free, the holder stores and acknowledges all 20 posts of 1,000 bytes. The posts are on its disk, so nothing is lost. If it
-starts with 3 MiB free (--control), it refuses them. record/check_strict.py reports this as full_disk_holder.
+starts with 3 MiB free (--control), it refuses them. record/check_record.py reports this as full_disk_holder.
 Cause: SpaceReserve.requireHeadroom grants up to 512 KiB from one measurement, and that grant never expires.
 Fix: Also measure the disk again when the last measurement is older than about a second.
 """
