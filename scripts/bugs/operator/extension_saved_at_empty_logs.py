@@ -44,6 +44,7 @@ def run_scenario(lab: Lab) -> str:
             break
         time.sleep(5)  # The node recruits its holders meanwhile.
     if result.returncode != 0 and not IS_CONTROL:
+        require_promise("the policy is not yet saved" in result.stderr, f"set-retention failed with {result.stderr!r}")
         return f"set-retention exited with {result.returncode}"
     stop_nodes([node for node in lab.nodes if node.process is not None])
     for node in holders:
@@ -52,7 +53,7 @@ def run_scenario(lab: Lab) -> str:
     poll_condition(lambda: all(get_floor(node)["floorOffset"] for node in holders), PRUNER_DELAY_S + 20)
     counts = [count_texts(node, texts) for node in holders]
     summary = f"set-retention --days 30 exited with {result.returncode}; on day 2 the holders have {counts} of {len(texts)} saved posts"
-    require_promise(all(counts), summary)
+    require_promise(all(count == len(texts) for count in counts), summary)
     return summary
 
 

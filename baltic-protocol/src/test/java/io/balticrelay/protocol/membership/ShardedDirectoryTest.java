@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.signaling.Refusal;
+import io.balticrelay.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -61,7 +62,21 @@ class ShardedDirectoryTest {
   }
 
   @Test
+  @ExpectedFailure(
+      bug = "a follower waits for the refresh of a holder's route over a released link",
+      failurePattern = "the condition is false after 5000 ms")
   void settlesEachFollowerAfterItVisitsTheArchiveInAnyShard() {
+    assertEachFollowerSettles(0);
+  }
+
+  /** A route over a released link is stale until the holder's refresh, at most 16.5 s later. */
+  @Test
+  void settlesEachFollowerAtTheLatestAfterTheRefreshOfAStaleRoute() {
+    assertEachFollowerSettles(20_000);
+  }
+
+  /** Each follower has 5 s, and {@code refreshTimeoutMillis} from a refusal with NO_ROUTE. */
+  private void assertEachFollowerSettles(int refreshTimeoutMillis) {
     Set<MemberId> staleRouteUsers = new HashSet<>();
     network.frameFilter =
         network.frameFilter.and(
@@ -79,10 +94,11 @@ class ShardedDirectoryTest {
 
       staleRouteUsers.clear();
       network.runUntil(
-          () -> follower.membership.isSettled(channel) || staleRouteUsers.contains(follower.id),
+          () ->
+              follower.membership.isSettled(channel)
+                  || (refreshTimeoutMillis > 0 && staleRouteUsers.contains(follower.id)),
           5000);
-      // A route over a released link is stale until the holder's refresh, at most 16.5 s later.
-      network.runUntil(() -> follower.membership.isSettled(channel), 20_000);
+      network.runUntil(() -> follower.membership.isSettled(channel), refreshTimeoutMillis);
 
       assertThat(follower.getPeers()).contains(holder.id);
     }

@@ -506,11 +506,13 @@ class PrivateKeyDurabilityTest extends PrivateChannelFixture {
     }
     world.runFor(2 * SETTLE_MILLIS);
 
-    Cursor cursor =
-        isReleased
-            ? Cursor.START
-            : catchThrowableOfType(BalticException.class, () -> readTexts(member))
-                .getResumeCursor();
+    Cursor cursor = Cursor.START;
+    if (!isReleased) {
+      BalticException refusal =
+          catchThrowableOfType(BalticException.class, () -> readTexts(member));
+      assertThat(refusal.getReason()).isEqualTo(BalticException.Reason.UNREADABLE);
+      cursor = refusal.getResumeCursor();
+    }
     try (Subscription stream = member.getNode().subscribe(channel, cursor)) {
       assertThat(decodeTexts(world.awaitResult(stream.readAvailable()))).containsExactly("genuine");
     }
