@@ -13,11 +13,15 @@ Fix: Count a link to a private address as no exit, and pass the distance over it
 """
 
 import sys
+import time
 
 from cellular_site_support import add_cellular_phone, require_truthful_syncs, save_missed_messages
 from cluster import wait_for_condition
 from netlab import IS_CONTROL, add_base_nodes, get_peer_ids, run_case, start_connected
 from network_support import cut_uplink, guard_setup
+
+# The phone must know the tablet's LAN address before it disconnects.
+LAN_DISCOVERY_S = 10
 
 
 def run_routed_subnet_unmarks_island(lab) -> str:
@@ -33,6 +37,7 @@ def run_routed_subnet_unmarks_island(lab) -> str:
         phone = add_cellular_phone(lab, "phone", site)
         start_connected(lab.nodes)
         wait_for_condition(lambda: laptop.id in get_peer_ids(tablet), "the site's devices are linked")
+        time.sleep(LAN_DISCOVERY_S)
         phone.set_online(False)
         cut_uplink(site)
         save_missed_messages(office[1], [tablet])
