@@ -25,7 +25,7 @@ Simulated, with four sources, a running download and then a backlog of 25 s. The
 
 - The initial window was the first surprise: 590 KB were requested before any rate was known, which is half a minute at 128 kbit/s.
 - I blamed the fourth row on `isUnderused`, which is often true on a full slow link. That guess was wrong for this row: a trace showed eight open blocks,
-  which the budget counted as 16 KB or 0 for each source. The condition stays, because the first trace did show the share lifted that way.
+  which the budget counted as 16 KB or 0 for each source. A tester then showed that the condition starves a get beside a slow backlog, so it is deleted.
 - A fixed read timeout of 2 s would refuse for ever on a disk whose reads always take 3 s, so the timeout follows the last read.
 
 On real processes, the backlog at 256 kbit/s took 43 s beside a download, before the last two steps; alone it takes 33 s.

@@ -5,3 +5,6 @@
 - **Cause:** The position's file was named by the whole URL.
 - **Fix:** The name omits the password. A file of 0.2.0 is taken over.
 - **Test:** `NotifyIT`.
+
+That fix made two webhooks that differ only in the password share one position (`clients/notify_passwords_share_position`, by a second tester).
+Each URL now has its own file, and a new one starts at the oldest file of another password.

@@ -6,3 +6,5 @@
 - **Fix:** The ticks are stored. A sync stays open until its timeout while a release is due, and the release is saved like other own statements.
 - **Cost:** After such a loss, the syncs take their whole timeout until they add up to a minute.
 - **Test:** `LostPostTest`.
+
+A second tester found that a restart took the unsaved release for saved (`order/restart_forgets_unsaved_release`). The stored hash of the saved statements now covers releases.

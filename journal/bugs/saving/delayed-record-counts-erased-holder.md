@@ -5,3 +5,5 @@
 - **Cause:** A batch that waited for its record kept a copy of its holders, which a closed link did not change.
 - **Fix:** Before a failed record is written again, a batch that has lost a holder collects acknowledgements again.
 - **Test:** `DurableSaveTest`. It replaces a test that required the save after a disconnect.
+
+A second tester showed the same with a hung sync (`record/hung_record_counts_erased_holder`). A record whose sync has taken over 1 s now needs its holders still linked.

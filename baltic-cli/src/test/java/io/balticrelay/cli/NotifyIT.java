@@ -175,6 +175,29 @@ class NotifyIT {
   }
 
   @Test
+  void webhooksThatDifferInThePasswordEachGetTheIds() throws Exception {
+    try (ProcessFleet fleet = new ProcessFleet(directory);
+        WebhookServer webhook = new WebhookServer()) {
+      ProcessFleet.Node contact = fleet.startCrew();
+      ProcessFleet.Node laptop = fleet.startFollower("laptop", contact);
+      for (boolean hasPost : List.of(false, true)) {
+        if (hasPost) {
+          postText(contact, "new");
+          laptop.client().awaitMessages(ProcessFleet.CHANNEL, 1);
+        }
+        for (String userInfo : List.of("//api:first@", "//api:second@")) {
+          fleet.runSuccessfully(
+              createOnceCommand(ProcessFleet.CHANNEL, webhook.getUrl().replace("//", userInfo)));
+        }
+      }
+
+      assertThat(webhook.authorization)
+          .endsWith(
+              Base64.getEncoder().encodeToString("api:second".getBytes(StandardCharsets.UTF_8)));
+    }
+  }
+
+  @Test
   void acceptsAHostNameWithAnUnderscore() throws Exception {
     try (ProcessFleet fleet = new ProcessFleet(directory)) {
       startOfflineNode(fleet);

@@ -12,11 +12,13 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -73,10 +75,12 @@ public final class NotifyCommand implements Callable<Integer> {
     // Fails unless the node runs and follows the channel.
     ApiClient.forDataDirectory(data.directory)
         .sendRequest("GET", ApiClient.getChannelPath(channel) + "/floor");
-    if (Files.notExists(getPositionFile()) && Files.exists(getPositionFile(webhook))) {
-      storePosition(Files.readString(getPositionFile(webhook))); // Release 0.2.0 has stored this.
-    } else if (Files.notExists(getPositionFile())) {
-      storePosition(ApiClient.formatParameter("cursor", findEndCursor()));
+    if (Files.notExists(getPositionFile())) {
+      Optional<Path> earlierFile = findEarlierPositionFile();
+      storePosition(
+          earlierFile.isPresent()
+              ? Files.readString(earlierFile.get())
+              : ApiClient.formatParameter("cursor", findEndCursor()));
     }
     position = Files.readString(getPositionFile());
     while (true) {
@@ -203,13 +207,36 @@ public final class NotifyCommand implements Callable<Integer> {
     DurableFiles.replaceFile(getPositionFile(), newPosition.getBytes(StandardCharsets.UTF_8));
   }
 
-  /** It outlasts the store, so that the loss of that is reported as a gap, and the password. */
+  /** It outlasts the store, so that the loss of that is reported as a gap. */
   private Path getPositionFile() {
-    return getPositionFile(webhook.replaceFirst("^([^/]*//[^/:@]*):[^/]*@", "$1@"));
+    String suffix = omitPassword().equals(webhook) ? "" : "." + computeKey(webhook);
+    return resolveFile(computeKey(omitPassword()) + suffix);
   }
 
-  private Path getPositionFile(String url) {
-    UUID key = UUID.nameUUIDFromBytes((channel + "\n" + url).getBytes(StandardCharsets.UTF_8));
+  /** Finds the file of release 0.2.0, or else the oldest one for another password. */
+  private Optional<Path> findEarlierPositionFile() throws IOException {
+    Path legacyFile = resolveFile(computeKey(webhook));
+    if (Files.exists(legacyFile)) {
+      return Optional.of(legacyFile);
+    }
+    String pattern = "notify-" + computeKey(omitPassword()) + "\\.[0-9a-f-]{36}";
+    try (Stream<Path> files = Files.list(DeviceIdentity.getDirectory(data.directory))) {
+      return files
+          .filter(file -> file.getFileName().toString().matches(pattern))
+          .min(Comparator.comparingLong(file -> file.toFile().lastModified()));
+    }
+  }
+
+  private String omitPassword() {
+    return webhook.replaceFirst("^([^/]*//[^/:@]*):[^/]*@", "$1@");
+  }
+
+  private String computeKey(String url) {
+    return UUID.nameUUIDFromBytes((channel + "\n" + url).getBytes(StandardCharsets.UTF_8))
+        .toString();
+  }
+
+  private Path resolveFile(String key) {
     return DeviceIdentity.getDirectory(data.directory).resolve("notify-" + key);
   }
 }

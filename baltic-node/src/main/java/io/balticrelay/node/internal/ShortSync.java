@@ -116,8 +116,10 @@ final class ShortSync {
 
   /** A handover, a pruning and a release take ticks, which a short sync would never have. */
   boolean isFinal(SyncResult result) {
-    return result.isComplete()
+    // The replacement of an attachment's holder waits for a run, and is unsaved until then.
+    return result.isCaughtUp()
         && messaging.advancePruning()
+        && result.isComplete()
         && !messaging.hasDueRelease()
         && (engine.scheduler.getTimeMillis() - startMillis >= HANDOVER_TIMEOUT_MILLIS
             || engine.followedChannels.getAll().entrySet().stream()

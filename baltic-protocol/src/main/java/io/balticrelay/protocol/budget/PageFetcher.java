@@ -399,7 +399,10 @@ public final class PageFetcher {
         request.ranges,
         sizes.keySet(),
         isTimed && isFull ? oldest : null,
-        isTimed && request.isToCurrentHolder && isCurrentHolder(request.peer));
+        isTimed
+            && request.isToCurrentHolder
+            && isCurrentHolder(request.peer)
+            && !(request.peer.isLanOnly() && context.getOverlay().getLanState().mayReachFleet()));
   }
 
   private static List<Read> removeReads(Fetch fetch, Predicate<Read> condition) {

@@ -20,7 +20,7 @@ import java.util.function.Consumer;
 
 /** The dependencies on a channel that their authors have declared lost, in signed statements. */
 public final class Releases {
-  private static final String KIND = "release 1";
+  static final String KIND = "release 1";
 
   private static final int MAX_DEPENDENCY_COUNT = 4096;
 

@@ -34,6 +34,7 @@ public final class StatementSaver {
   private static final String STATE_KEY = "saved-statements";
   private static final byte APPLIED_STATEMENT_MARK = 0;
   private static final byte APPLIED_POLICY_MARK = 1;
+  private static final byte FIRST_POLICY_MARK = 2;
   private static final Backoff RETRY_BACKOFF = new Backoff(1_000, 30_000);
 
   private final Channel channel;
@@ -47,6 +48,9 @@ public final class StatementSaver {
   private long startMillis = -1;
 
   private boolean hasUnsavedPolicy;
+
+  /** Whether this device had no policy before the unsaved ones. */
+  private boolean isFirstPolicy;
 
   /** The log's message count at the start of the round. */
   private long startMessageCount;
@@ -83,7 +87,8 @@ public final class StatementSaver {
     if (bytes == null) {
       return computeOwnHash() == 0;
     } else if (bytes.length != Long.BYTES * (1 + Publisher.HOLDER_COUNT)) {
-      hasUnsavedPolicy = bytes.length == 1 && bytes[0] == APPLIED_POLICY_MARK;
+      isFirstPolicy = bytes.length == 1 && bytes[0] == FIRST_POLICY_MARK;
+      hasUnsavedPolicy = isFirstPolicy || (bytes.length == 1 && bytes[0] == APPLIED_POLICY_MARK);
       return false;
     }
     ByteBuffer record = ByteBuffer.wrap(bytes);
@@ -102,23 +107,27 @@ public final class StatementSaver {
   }
 
   private long computeOwnHash() {
-    return statements.hasPrivateStatements()
-        ? statements.getItems(0, -1).stream()
-            .filter(this::isOwnChange)
-            .mapToLong(Statement::computeFingerprint)
-            .sum()
-        : 0;
+    List<Statement> candidates =
+        statements.hasPrivateStatements()
+            ? statements.getItems(0, -1)
+            : statements.getStatements(Releases.KIND);
+    return candidates.stream()
+        .filter(statement -> isOwnChange(statement) || isOwnRelease(statement))
+        .mapToLong(Statement::computeFingerprint)
+        .sum();
   }
 
   /** Saves a statement of the authority that the application has just added. */
   public void saveAppliedStatement() {
-    byte mark = hasUnsavedPolicy ? APPLIED_POLICY_MARK : APPLIED_STATEMENT_MARK;
+    byte policyMark = isFirstPolicy ? FIRST_POLICY_MARK : APPLIED_POLICY_MARK;
+    byte mark = hasUnsavedPolicy ? policyMark : APPLIED_STATEMENT_MARK;
     context.getPendingStateWrites().submitUpdate(channel.getId(), STATE_KEY, new byte[] {mark});
     startRound();
   }
 
   /** Like {@link #saveAppliedStatement}, for a retention policy. */
-  public void saveAppliedPolicy() {
+  public void saveAppliedPolicy(boolean hadPolicy) {
+    isFirstPolicy = hasUnsavedPolicy ? isFirstPolicy : !hadPolicy;
     hasUnsavedPolicy = true;
     saveAppliedStatement();
   }
@@ -242,16 +251,21 @@ public final class StatementSaver {
     StatusFrame status = peer.getStatus();
     return !hasUnsavedPolicy
         || (status != null
-            && !hasMissedHolders()
+            && !hasMissedHolders(status)
             && peer.isHolder()
             && peer.isCaughtUp()
             && (status.messageCount() >= startMessageCount
                 || status.vectorHash() == channel.getLog().getVectorHash()));
   }
 
-  /** With neither a message nor an earlier policy, this device has met none of their holders. */
-  private boolean hasMissedHolders() {
-    return channel.getLog().getLastOffset() == 0 && PolicyRecord.lacksNamedRecord(statements);
+  /**
+   * Returns whether nothing shows that this device or the peer of {@code status} has met a holder
+   * of the earlier policies: neither one of those policies, nor a message of another author.
+   */
+  private boolean hasMissedHolders(StatusFrame status) {
+    return isFirstPolicy
+        && status.messageCount() <= channel.getFeedLength(context.getSelf())
+        && PolicyRecord.lacksNamedRecord(statements);
   }
 
   private void addHolder(MemberId holder) {

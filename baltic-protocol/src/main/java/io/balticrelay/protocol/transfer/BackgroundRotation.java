@@ -35,12 +35,12 @@ final class BackgroundRotation {
   /**
    * Sends requests while a transfer has a source that {@code hasCapacity} accepts.
    *
-   * @param needsCredit whether a request to a source would displace messages
+   * @param needsCredit whether messages fill the downlink
    * @param sender sends one request, and returns false if the source has no unclaimed part
    */
   void sendRequests(
       Map<Transfer, List<RequestPipeline>> sourcesByTransfer,
-      Predicate<RequestPipeline> needsCredit,
+      boolean needsCredit,
       Predicate<RequestPipeline> hasCapacity,
       BiPredicate<Transfer, RequestPipeline> sender) {
     ArrayDeque<Map.Entry<Transfer, List<RequestPipeline>>> queue = new ArrayDeque<>();
@@ -52,7 +52,7 @@ final class BackgroundRotation {
       List<RequestPipeline> sources = new ArrayList<>(entry.getValue());
       sources.sort(Comparator.comparingDouble(RequestPipeline::estimateCompletionMillis));
       for (RequestPipeline source : sources) {
-        boolean isCharged = source.usesBudget() && needsCredit.test(source);
+        boolean isCharged = source.usesBudget() && needsCredit;
         long previousBytes = source.getRequestedBytes();
         if ((!isCharged || hasCredit())
             && hasCapacity.test(source)

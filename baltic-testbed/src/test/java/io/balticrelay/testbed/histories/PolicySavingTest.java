@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An extension is saved only by three other members that hold the log. */
 class PolicySavingTest extends RetentionFixture {
@@ -65,9 +67,12 @@ class PolicySavingTest extends RetentionFixture {
     assertThat(awaitPolicySaved()).isTrue();
   }
 
-  @Test
-  void newFollowerWithoutTheEarlierPolicySavesNoExtensionAtEmptyLogs() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void newFollowerWithoutTheEarlierPolicySavesNoExtensionAtEmptyLogs(boolean hasOwnPost)
+      throws IOException {
     long version = world.awaitResult(author.getNode().getHistoryFloor(CHANNEL)).retentionVersion();
+    author = world.devices.get(3);
     List<Device> earlierFollowers = getDevices(0, 1, 2, 3);
     earlierFollowers.forEach(Device::closeProcess);
     for (Device device : earlierFollowers) {
@@ -82,6 +87,9 @@ class PolicySavingTest extends RetentionFixture {
       assertThat(progress.isCaughtUp()).isTrue();
       assertThat(progress.messageCount()).isZero();
     }
+    if (hasOwnPost) {
+      savePost("own post");
+    }
     String policy =
         RetentionPolicies.signPolicy(
             world.authority, CHANNEL, 30, world.getTimeMillis(), Map.of(version, 1));
@@ -91,5 +99,21 @@ class PolicySavingTest extends RetentionFixture {
     holders.forEach(Device::bringOnline);
 
     assertThat(awaitPolicySaved()).isTrue();
+  }
+
+  @Test
+  void policyWithoutARecordIsExtendedInAnEmptyChannel() {
+    String channel = "empty";
+    getDevices(0, 1, 2, 3)
+        .forEach(each -> world.awaitResult(each.getNode().followChannel(channel)));
+    for (String policy :
+        List.of(
+            RetentionPolicies.signPolicy(world.authority, channel, 7, 1),
+            RetentionPolicies.signPolicy(world.authority, channel, 30, 2, Map.of(1L, 7)))) {
+      world.runFor(30_000);
+      world.awaitResult(author.getNode().applyRetention(channel, policy));
+
+      assertThat(awaitLongCall(author.getNode().awaitChangesSaved(channel, TIMEOUT))).isTrue();
+    }
   }
 }

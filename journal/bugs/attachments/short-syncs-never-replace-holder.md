@@ -1,0 +1,7 @@
+# Short syncs never replaced a revoked holder (fixed)
+
+- **Found by:** A tester (a model), with `operator/short_syncs_never_replace_holder`.
+- **Showed as:** Under retention, syncs of 10 s left the attachment `stored`.
+- **Cause:** The replacement waited for a pruning run, which a sync started only once nothing was unsaved.
+- **Fix:** A sync starts the run once it has caught up.
+- **Test:** The script, which runs in CI.
