@@ -4,6 +4,7 @@ import io.balticrelay.node.ChannelProgress;
 import io.balticrelay.node.PostStatus;
 import io.balticrelay.store.UnsyncedWrites.WriteFault;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -35,6 +36,9 @@ final class UnwritableDisks {
     Map<String, ChannelProgress> previous = getProgress(author);
     author.losePower();
     WriteFault fault = world.drawElement(List.of(WriteFault.values()), candidate -> true);
+    if (fault == WriteFault.READ_ONLY && saved == null && isStoreEmpty(author)) {
+      fault = WriteFault.NONE; // No node can create its store on a read-only file system.
+    }
     author.setWriteFault(fault);
     author.hasDiskFault |= fault != WriteFault.NONE;
     author.startProcess(true);
@@ -48,6 +52,12 @@ final class UnwritableDisks {
       world.runFor(world.drawLogUniform(MAX_FAULT_MILLIS));
       endFault(author, fault);
     }
+  }
+
+  private static boolean isStoreEmpty(Device device) {
+    return !Files.exists(device.directory.resolve("store/lock"))
+        && device.store.heldPosts.isEmpty()
+        && device.store.unsavedPosts.isEmpty();
   }
 
   /** Returns null if no post has been saved in time. */
