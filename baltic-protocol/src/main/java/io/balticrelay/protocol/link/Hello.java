@@ -6,6 +6,7 @@ import io.balticrelay.protocol.wire.FrameTypes;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 import io.balticrelay.protocol.wire.schema.OverlaySchema;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -41,7 +42,7 @@ public record Hello(
 
   /**
    * Returns the delta from {@code previous} to this greeting, or the greeting that this delta makes
-   * of {@code previous}.
+   * of {@code previous}. A delta cannot change whether the sender holds a remaining channel.
    */
   Hello toggleChannels(Hello previous) {
     Set<ChannelId> channels = new TreeSet<>(previous.descriptor.channels());
@@ -50,8 +51,10 @@ public record Hello(
         channels.add(channel);
       }
     }
+    List<ChannelId> nonHolderChannels = new ArrayList<>(descriptor.nonHolderChannels());
+    nonHolderChannels.addAll(previous.descriptor.nonHolderChannels());
     return new Hello(
-        descriptor.withChannels(List.copyOf(channels)),
+        descriptor.withChannels(List.copyOf(channels)).withNonHolderChannels(nonHolderChannels),
         incarnation,
         isRetiring,
         hasArchives,

@@ -138,8 +138,11 @@ public final class Session {
     sentHello = own;
     if (isRequired || !own.equals(previous)) {
       Hello delta = previous == null ? own : own.toggleChannels(previous);
-      sendFrame(
-          delta.descriptor().channels().size() < own.descriptor().channels().size() ? delta : own);
+      boolean usesDelta =
+          previous != null
+              && delta.descriptor().channels().size() < own.descriptor().channels().size()
+              && delta.toggleChannels(previous).equals(own);
+      sendFrame(usesDelta ? delta : own);
     }
   }
 

@@ -146,7 +146,8 @@ final class AccessControl {
             own.natType(),
             own.channels(),
             revocations.getSummary(),
-            own.uplinkClass()));
+            own.uplinkClass(),
+            own.nonHolderChannels()));
     for (MemberId member : members) {
       listener.onMemberRevoked(member);
     }

@@ -126,7 +126,9 @@ final class LinkLifecycle implements SessionTable.Listener, RevocationExchange.L
       if (link.isAnnounced) {
         listener.getDataPlane().onNeighborChanged(link);
       }
-    } else if (previous != null && previous.uplinkClass() != peer.uplinkClass()) {
+    } else if (previous != null
+        && (previous.uplinkClass() != peer.uplinkClass()
+            || !previous.nonHolderChannels().equals(peer.nonHolderChannels()))) {
       activeView.recordChange(link);
     }
     access.getExchange().compareLink(link);

@@ -1,5 +1,6 @@
 package io.balticrelay.protocol.overlay;
 
+import com.google.protobuf.ByteString;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.DeviceClass;
 import io.balticrelay.protocol.identity.MemberId;
@@ -8,7 +9,9 @@ import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 import io.balticrelay.protocol.wire.schema.OverlaySchema;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.TreeSet;
 
@@ -19,6 +22,7 @@ import java.util.TreeSet;
  * @param revocations the summary of the revocations that it has
  * @param uplinkClass the binary logarithm of its uplink's capacity in Mbit/s, rounded up, or 0 if
  *     that is unknown
+ * @param nonHolderChannels those of {@code channels} that it has limited or paused, sorted
  */
 public record PeerDescriptor(
     MemberId id,
@@ -26,7 +30,8 @@ public record PeerDescriptor(
     NatType natType,
     List<ChannelId> channels,
     SetSummary revocations,
-    int uplinkClass) {
+    int uplinkClass,
+    List<ChannelId> nonHolderChannels) {
   public static final int MAX_CHANNEL_COUNT = 1024;
 
   /** A faster uplink is no better a source for one member. */
@@ -41,13 +46,22 @@ public record PeerDescriptor(
 
   private static final SetSummary NO_REVOCATIONS = new SetSummary(0, 0);
 
+  /** Omits each of {@code nonHolderChannels} that is not in {@code channels}. */
+  public PeerDescriptor {
+    if (!nonHolderChannels.isEmpty()) {
+      List<ChannelId> carried = new ArrayList<>(channels);
+      carried.retainAll(new HashSet<>(nonHolderChannels));
+      nonHolderChannels = List.copyOf(carried);
+    }
+  }
+
   public PeerDescriptor(
       MemberId id,
       DeviceClass deviceClass,
       NatType natType,
       List<ChannelId> channels,
       SetSummary revocations) {
-    this(id, deviceClass, natType, channels, revocations, 0);
+    this(id, deviceClass, natType, channels, revocations, 0, List.of());
   }
 
   /** Describes a member that has no revocation. */
@@ -59,6 +73,15 @@ public record PeerDescriptor(
   public static PeerDescriptor fromProto(OverlaySchema.PeerDescriptor fields) {
     int revocationCount =
         WireReader.requireCount("revocation_count", fields.getRevocationCount(), Integer.MAX_VALUE);
+    List<ChannelId> channels =
+        WireReader.decodePacked(fields.getChannels(), MAX_CHANNEL_COUNT, ChannelId::readFrom);
+    BitSet nonHolderBits = BitSet.valueOf(fields.getNonHolderBits().toByteArray());
+    List<ChannelId> nonHolderChannels = new ArrayList<>(0);
+    for (int index = 0; index < Math.min(channels.size(), nonHolderBits.length()); index++) {
+      if (nonHolderBits.get(index)) {
+        nonHolderChannels.add(channels.get(index));
+      }
+    }
     return new PeerDescriptor(
         new MemberId(fields.getId()),
         fields.getIsLaptop() ? DeviceClass.LAPTOP : DeviceClass.PHONE,
@@ -67,15 +90,12 @@ public record PeerDescriptor(
           case SYMMETRIC -> NatType.SYMMETRIC;
           case CONE, UNRECOGNIZED -> NatType.CONE;
         },
-        Collections.unmodifiableList(
-            new ArrayList<>(
-                new TreeSet<>(
-                    WireReader.decodePacked(
-                        fields.getChannels(), MAX_CHANNEL_COUNT, ChannelId::readFrom)))),
+        Collections.unmodifiableList(new ArrayList<>(new TreeSet<>(channels))),
         revocationCount == 0
             ? NO_REVOCATIONS
             : new SetSummary(revocationCount, fields.getRevocationHash()),
-        Math.max(0, Math.min(MAX_UPLINK_CLASS, fields.getUplinkClass())));
+        Math.max(0, Math.min(MAX_UPLINK_CLASS, fields.getUplinkClass())),
+        nonHolderChannels);
   }
 
   public static List<PeerDescriptor> fromProtos(
@@ -84,6 +104,9 @@ public record PeerDescriptor(
   }
 
   public OverlaySchema.PeerDescriptor toProto() {
+    BitSet nonHolderBits = new BitSet(0);
+    nonHolderChannels.forEach(
+        channel -> nonHolderBits.set(Collections.binarySearch(channels, channel)));
     return OverlaySchema.PeerDescriptor.newBuilder()
         .setId(id.value())
         .setIsLaptop(isLaptop())
@@ -97,12 +120,18 @@ public record PeerDescriptor(
         .setRevocationCount(revocations.count())
         .setRevocationHash(revocations.hash())
         .setUplinkClass(uplinkClass)
+        .setNonHolderBits(ByteString.copyFrom(nonHolderBits.toByteArray()))
         .build();
   }
 
   /** Returns this descriptor with only {@code subset}, where the other channels do not matter. */
   public PeerDescriptor withChannels(List<ChannelId> subset) {
-    return new PeerDescriptor(id, deviceClass, natType, subset, revocations, uplinkClass);
+    return new PeerDescriptor(
+        id, deviceClass, natType, subset, revocations, uplinkClass, nonHolderChannels);
+  }
+
+  public PeerDescriptor withNonHolderChannels(List<ChannelId> subset) {
+    return new PeerDescriptor(id, deviceClass, natType, channels, revocations, uplinkClass, subset);
   }
 
   /** Returns the class of an uplink with a positive capacity. */
@@ -122,7 +151,8 @@ public record PeerDescriptor(
   }
 
   public PeerDescriptor withUplinkClass(int value) {
-    return new PeerDescriptor(id, deviceClass, natType, channels, revocations, value);
+    return new PeerDescriptor(
+        id, deviceClass, natType, channels, revocations, value, nonHolderChannels);
   }
 
   public boolean hasManyChannels() {
@@ -145,6 +175,11 @@ public record PeerDescriptor(
 
   public boolean carriesChannel(ChannelId channel) {
     return Collections.binarySearch(channels, channel) >= 0;
+  }
+
+  /** Returns whether the member has limited or paused {@code channel}, which it carries. */
+  public boolean isNonHolder(ChannelId channel) {
+    return Collections.binarySearch(nonHolderChannels, channel) >= 0;
   }
 
   public boolean isLaptop() {

@@ -78,10 +78,20 @@ final class Device {
   private VirtualNode virtualNode;
 
   Device(World world, int index) throws IOException {
+    this(
+        world,
+        index,
+        index < World.CONTACT_COUNT || world.drawChance(0.6)
+            ? DeviceClass.LAPTOP
+            : DeviceClass.PHONE,
+        world.drawChance(0.15));
+  }
+
+  Device(World world, int index, DeviceClass deviceClass, boolean isSymmetric) throws IOException {
     this.world = world;
     this.index = index;
     directory = world.directory.resolve(toString());
-    deviceClass = isContact() || world.drawChance(0.6) ? DeviceClass.LAPTOP : DeviceClass.PHONE;
+    this.deviceClass = deviceClass;
     DeviceIdentity identity =
         world.authority.deriveDevice(index < REVOKED_KEY_INDEX ? index : index + 1, deviceClass);
     identity.saveIdentity(directory);
@@ -89,7 +99,7 @@ final class Device {
     id = identity.getMemberId();
     credential = identity.getCredential();
     loop = world.engine.createLoop(toString());
-    NatType natType = world.drawChance(0.15) ? NatType.SYMMETRIC : NatType.CONE;
+    NatType natType = isSymmetric ? NatType.SYMMETRIC : NatType.CONE;
     host =
         world.network.addHost(
             loop, isContact() ? NatType.PUBLIC : natType, NORMAL_LINK, world.random.nextLong());
