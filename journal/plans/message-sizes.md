@@ -4,11 +4,20 @@
 It has a size estimate for each feed, responses that count encoded bytes, a byte limit for previews, the compression of large headers, the rule for long round trips
 in `SourceTarget`, and the random histories' steps for `MESSAGE_SIZES`.
 
-It is not applied, because seed 124160 of `RandomFaultRunTest.passesTheExtendedSeedsThatOnceFailed` failed with it and passes without it:
-d41 lacks 387 messages at its deadline, behind one slow relay, and d22 does not become caught up.
+With it, the three scripts, `MessageSizesTest`, the protocol's tests and 40 of 40 random histories pass.
 
-- The cause is unknown. The seed passed with an earlier version of the patch, on an earlier base, whose estimates and rates counted exact encoded bytes.
-- The failure is the same without the patch's rule in `SourceTarget`, and without `PreviewFetcher.recordArrivingBytes` on relayed links.
-- The patch has not been built or tested since the fixes of pages and of a holder's reads were split from it.
+It is not applied, because seed 124160 of `RandomFaultRunTest.passesTheExtendedSeedsThatOnceFailed` failed with it on the last of three bases, and passed on the other two.
+In that run d34, behind a symmetric NAT, had its backlog 1.4 s after its deadline:
 
-Still to run: the random histories with `MESSAGE_SIZES`, with and without the fix, and `baltic bench catch-up` before and after.
+| Time | Event |
+| --- | --- |
+| 60.9 to 89.4 s | It has no link, although the 60 s are running. |
+| 93.7 s | It loses its direct link to the only contact, which holds the channel, and does not link to it again. Its open requests are lost. |
+| 95.5 to 106 s | Its three sources are behind that contact's relay. No response arrives, and those that follow take 8 to 22 s. |
+| 114.8 to 120 s | Requests for 8 or 16 messages bring up to 25 KB, since a response ends at a stored signature. The rate is 13 KB/s. |
+| 122.2 s | It is caught up. |
+
+The trace shows no wrong size estimate, and the seed is [marginal without the patch](../decisions/punch-order.md#extended-seed-124160) too.
+The likeliest fix is that a member whose sources are all relayed links to a relay that holds the channel. It is untried.
+
+Still to run: the random histories with `MESSAGE_SIZES` without the fix, and `baltic bench catch-up` before and after.
