@@ -16,3 +16,15 @@ All ran in virtual time, on new seeds. [The entry on budgets](../bugs/retention/
 
 None had a loss, and only that one had a stall. In a few histories, the model ran `forget-backlog` for posts that waited for an unreachable predecessor.
 The first 1,000 seeds with budgets had no wrong answer, and the next 500 had five. So a clean run of that size shows little.
+
+## Later runs with all features
+
+| Seeds | Commit | Result |
+| --- | --- | --- |
+| 300 from 5000000500000 | b5933eaa | One error of the model, seed 5000000500176 |
+| 490 from 5000000500300 | d121ed86, with the fixes of the outbox and of private streams | All pass |
+| 450 from 5000000500790 | a15267ea, with the fix of empty replicas | A wrong order (5000000501006), an error of the model (5000000501081), and 5000000501184 |
+
+In seed 5000000501184, all six stores are erased, and an author runs `forget-backlog`. A member then goes from `behind` to `current` with the same
+messages. The author's release may have ended that member's evidence, which the model does not allow for. That guess is not checked, so the failure stays open.
+On fdc11581 the seed has other steps and passes, without a fix.
