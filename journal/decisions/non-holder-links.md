@@ -18,7 +18,9 @@ Only the chosen one was built. The others were rejected by reading.
 | **A bit for each channel in the descriptor, a second target for holders, and eviction of non-holders first** | Chosen. |
 
 The second target applies only while a counted link goes to a non-holder, so it should not act in a fleet without any.
-One such simulated seed still diverged, first in a member's random numbers; the cause was not found.
+The request for one link in `ReplicaPlacement` does: it is also made while all peers are suspected, and the scan draws random numbers.
+Extended seed 9043803 of `RandomFaultRunTest` failed before this change, and passes with it only through that timing. Its cause remains: the only
+bridge across a partial partition forges beacons, and is refused again after each link.
 A holder's offer replaces only a non-holder's link, which cannot cycle. An idle non-holder asks for no holder, so evictions happen only on demand.
 
 The bits follow the order of the channels, since a list of ids would double a descriptor whose size bounds several frames.
