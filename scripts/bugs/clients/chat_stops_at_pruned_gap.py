@@ -30,8 +30,9 @@ from clients_support import (
     run_cli,
     wait_for_condition,
 )
+from clock_support import CLOCK_SOURCE
 from cluster import Cluster, require_condition, start_processes
-from plain_read_ends_at_pruned_gap import CLOCK_SOURCE, PRUNER_DELAY_S
+from plain_read_ends_at_pruned_gap import PRUNER_DELAY_S
 
 CHAT_SOURCE = Path(__file__).resolve().parents[3] / "examples/src/main/java/io/balticrelay/examples/Chat.java"
 MESSAGE_COUNT = 5

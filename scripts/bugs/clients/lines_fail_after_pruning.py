@@ -16,8 +16,9 @@ import sys
 import time
 
 from clients_support import CHANNEL, IS_CONTROL, get_progress, require_promise, run_case, run_cli, wait_for_condition
+from clock_support import CLOCK_SOURCE
 from cluster import Cluster, require_condition, start_processes
-from plain_read_ends_at_pruned_gap import CLOCK_SOURCE, PRUNER_DELAY_S
+from plain_read_ends_at_pruned_gap import PRUNER_DELAY_S
 
 
 def run_scenario(cluster: Cluster) -> str:

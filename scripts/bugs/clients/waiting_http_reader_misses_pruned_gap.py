@@ -22,8 +22,9 @@ import threading
 import time
 
 from clients_support import CHANNEL, IS_CONTROL, get_progress, poll_condition, post_lines, require_promise, run_case, run_cli, wait_for_condition
+from clock_support import CLOCK_SOURCE
 from cluster import LOOPBACK_HOST, Cluster, Node, start_processes
-from waiting_reader_misses_pruned_gap import CLOCK_SOURCE, PRUNER_DELAY_S
+from waiting_reader_misses_pruned_gap import PRUNER_DELAY_S
 
 
 def follow_stream(node: Node, path: str, events: list[int | str]) -> None:

@@ -18,22 +18,10 @@ import sys
 import time
 
 from clients_support import CHANNEL, IS_CONTROL, get_progress, poll_condition, post_lines, require_promise, run_case, run_cli, wait_for_condition
+from clock_support import CLOCK_SOURCE
 from cluster import Cluster, start_processes
 
 PRUNER_DELAY_S = 20
-CLOCK_SOURCE = """
-#define _GNU_SOURCE
-#include <sys/syscall.h>
-#include <time.h>
-#include <errno.h>
-#include <unistd.h>
-int clock_gettime(clockid_t id, struct timespec *time) {
-  int result = syscall(SYS_clock_gettime, id, time), saved_errno = errno;
-  if (id == CLOCK_REALTIME && access(MARKER_PATH, F_OK) == 0) time->tv_sec += 3 * 86400;
-  errno = saved_errno;
-  return result;
-}
-"""
 
 
 def run_scenario(cluster: Cluster) -> str:
