@@ -246,9 +246,9 @@ final class HoldingPeriods {
 
   /** Returns whether the period of {@code id} has started, and no recent run has checked it. */
   boolean awaitsCheck(AttachmentId id) {
-    Long checkMillis = checkTimesByChannel.get(id.channel());
-    return (checkMillis == null
-            || Math.abs(context.getWallTimeMillis() - checkMillis) > MAX_CHECK_AGE_MILLIS)
+    long checkMillis =
+        checkTimesByChannel.getOrDefault(id.channel(), context.getEarlierPruningWallTimeMillis());
+    return Math.abs(context.getWallTimeMillis() - checkMillis) > MAX_CHECK_AGE_MILLIS
         && hasStarted(id);
   }
 

@@ -37,6 +37,7 @@ public final class NodeContext extends PortContext {
   private Predicate<ChannelId> readChannelTest = channel -> false;
   private long lastSyncMillis;
   private long passPostponementEndMillis = Long.MIN_VALUE;
+  private long earlierPruningWallTimeMillis;
   private boolean isMetered;
   private boolean isRetiring;
   private boolean isSyncRunning;
@@ -92,6 +93,15 @@ public final class NodeContext extends PortContext {
 
   public boolean isDailyPassPostponed() {
     return getTimeMillis() < passPostponementEndMillis;
+  }
+
+  /** Returns when an earlier process last started a pruning run, or 0. */
+  public long getEarlierPruningWallTimeMillis() {
+    return earlierPruningWallTimeMillis;
+  }
+
+  public void setEarlierPruningWallTimeMillis(long wallTimeMillis) {
+    earlierPruningWallTimeMillis = wallTimeMillis;
   }
 
   public SharedQuota getSharedQuota() {

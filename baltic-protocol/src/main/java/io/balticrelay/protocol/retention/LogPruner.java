@@ -106,6 +106,7 @@ public final class LogPruner {
           lastRunWallTimeMillis = reader.readLong();
           lastWaitWallTimeMillis = reader.readLong();
         });
+    context.setEarlierPruningWallTimeMillis(lastRunWallTimeMillis);
     scheduleChecks();
   }
 
