@@ -12,7 +12,6 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [The cost of the disk and of reads: state and next steps](plans/disk-and-reads.md)
 - [The download side of mass returns, and overload](plans/downloads.md)
 - [Idle channels: state and next steps](plans/idle-channels.md)
-- [A follower can still claim `caughtUp` behind a slow holder](plans/indirect-source.md)
 - [Message sizes](plans/message-sizes.md)
 - [Relays, contacts and overload: state and next steps](plans/relays-and-overload.md)
 - [Plan: CPU time of a return](plans/return-cpu.md)
@@ -27,7 +26,9 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [Only the API stays in io.balticrelay.node](decisions/api-package.md)
 - [Readers that starved the API, and the dashboard's view](decisions/api-readers-and-dashboard.md)
 - [Former holders, and saving from a slow uplink](decisions/archives.md)
+- [Disk space and disk errors of attachments](decisions/attachment-disk-space.md)
 - [Holder lists for attachments](decisions/attachment-holder-lists.md)
+- [Messages go first, and attachments take turns](decisions/attachment-scheduling.md)
 - [Attachments: self-verifying blocks, and holders in a chain](decisions/attachments.md)
 - [An author with many channels](decisions/authors-with-many-channels.md)
 - [Backfill](decisions/backfill.md)
@@ -41,10 +42,13 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [A start continues the daily check, and an acknowledgement reads one feed](decisions/checks-after-a-start.md)
 - [A call takes effect only if its caller gets the result](decisions/claimed-outcomes.md)
 - [A member whose own link collapses, and a contact that everyone dials](decisions/congested-members.md)
+- [When a member with links dials a contact](decisions/contact-comparisons.md)
 - [Contact records that one member cannot poison](decisions/contact-records.md)
 - [Conversation order under wrong clocks](decisions/conversation-clock.md)
 - [No beacons in channels whose members can see the root](decisions/covered-channels.md)
+- [Processes that are short of CPU time](decisions/cpu-limited-processes.md)
 - [Asynchronous reads take a cursor](decisions/cursor-reads.md)
+- [What the dashboard does with failed and incomplete answers](decisions/dashboard-answers.md)
 - [CPU time of a return, a live message and a post](decisions/data-path-cpu.md)
 - [Dependency evidence has no scan limits](decisions/dependency-evidence-without-limits.md)
 - [The device stream](decisions/device-stream.md)
@@ -68,6 +72,7 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [Finding islands: from floods to a rendezvous](decisions/islands.md)
 - [Three round trips to the first backlog byte](decisions/join-round-trips.md)
 - [Joining, and keeping the overlay random under the broker rule](decisions/joining-and-walks.md)
+- [Claims that hold only on a LAN](decisions/lan-only-claims.md)
 - [Leases, resting phones and suspensions](decisions/leases-and-resting-phones.md)
 - [The library's reading and posting API](decisions/library-api.md)
 - [Second reading of five impossibility arguments](decisions/limits-second-reading.md)
@@ -76,11 +81,14 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [The cost of a live message, second attempt](decisions/live-message-cost.md)
 - [Larger batches and later retries while the CPU is short](decisions/load-delay.md)
 - [Returns that compete for uplinks](decisions/mass-returns.md)
+- [Downtime counts only if a monotonic clock has measured it](decisions/measured-downtime.md)
 - [A measured NAT budget, and relief for overloaded relays](decisions/measured-nat-budget.md)
 - [Message ids that cover the payload](decisions/message-ids.md)
 - [A message's CPU time above the transport](decisions/message-path-cpu.md)
 - [A node's CPU time and memory outside the transport](decisions/node-cpu.md)
+- [Links in a channel whose carriers are mostly no holders](decisions/non-holder-links.md)
 - [One vector, and the first request in the first flight](decisions/one-vector.md)
+- [An author's evidence of expired posts, when every floor is lost](decisions/own-evidence-without-floor.md)
 - [What an author knows of its own posts](decisions/own-posts.md)
 - [A paced transport in place of QUIC](decisions/paced-transport.md)
 - [Repair from the passive view](decisions/passive-view.md)
@@ -181,6 +189,7 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [The figures of release 0.2.0](measurements/release-figures.md)
 - [Random histories before release 0.2.0](measurements/release-histories.md)
 - [Second reading of the tests that the fixes of access and syncs replaced](measurements/replaced-tests-access-and-syncs.md)
+- [Tests that were replaced after release 0.2.0](measurements/replaced-tests-after-0.2.0.md)
 - [Second reading of the replaced tests](measurements/replaced-tests-verdicts.md)
 - [Replaced tests](measurements/replaced-tests.md)
 - [Second readings of changed fault tests](measurements/second-readings.md)
@@ -193,19 +202,38 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 ## Bugs: attachments
 
 - [An author that had missed all handovers ignored the successors (fixed)](bugs/attachments/absent-author-ignores-successors.md)
+- [A closed link dropped an attachment's placement (fixed)](bugs/attachments/closed-delegate-drops-placement.md)
+- [Concurrent pins filled the margin of the disk (fixed)](bugs/attachments/concurrent-pins-fill-disk.md)
 - [A deletion after a revocation cancelled a saved attachment (fixed)](bugs/attachments/deletion-cancels-replacement.md)
+- [An attachment took half of a slow link during a catch-up (fixed)](bugs/attachments/download-delays-catch-up.md)
 - [An expired attachment without a copy blocked its author's retirement (fixed)](bugs/attachments/expired-attachment-blocks-retire.md)
+- [One failed sync blocked a pin, and a restart then trusted the file (fixed)](bugs/attachments/failed-sync-of-a-pin.md)
+- [A refused get deleted the fetched part (fixed)](bugs/attachments/full-disk-discards-partial-download.md)
+- [A holder's hung attachment stopped a neighbor's catch-up (fixed)](bugs/attachments/hung-read-blocks-messages.md)
+- [A large download made the get of a photo fail (fixed)](bugs/attachments/large-download-starves-photo.md)
 - [A limited author could never delete an attachment that was handed over to it (fixed)](bugs/attachments/limited-author-keeps-pin.md)
+- [A holder without one of its files stayed counted (fixed)](bugs/attachments/lost-file-stays-counted.md)
 - [A partial or cached copy started the retention period (fixed)](bugs/attachments/partial-copy-starts-retention.md)
+- [Nothing verified an unread pinned attachment (fixed)](bugs/attachments/pinned-attachment-never-scrubbed.md)
+- [A range was charged as the whole attachment (fixed)](bugs/attachments/range-charged-in-full.md)
+- [A read error hid an intact attachment (fixed)](bugs/attachments/read-error-hides-attachment.md)
 - [A holder with a new store was never replaced (fixed)](bugs/attachments/rebuilt-store-lacks-attachments.md)
+- [A refused pin or put emptied the cache (fixed)](bugs/attachments/refused-pin-evicts-cache.md)
 - [Pruned holders counted after retention was turned off (fixed)](bugs/attachments/retention-off-counts-pruned-holders.md)
+- [A returning author renewed an expired attachment (fixed)](bugs/attachments/returning-author-renews-attachment.md)
 - [Nobody replaced the successor of a retired holder (fixed)](bugs/attachments/revoked-successor-never-replaced.md)
 - [A saved attachment was stored again after a power loss (fixed)](bugs/attachments/saved-before-record-synced.md)
+- [Short syncs never replaced a revoked holder (fixed)](bugs/attachments/short-syncs-never-replace-holder.md)
+- [A slow backlog limited a get on an idle downlink (fixed)](bugs/attachments/slow-backlog-starves-get.md)
+- [A get at 64 kbit/s never progressed (fixed)](bugs/attachments/slow-downlink-get-times-out.md)
 - [Replacements without a source blocked new attachments (fixed)](bugs/attachments/sourceless-placements-block-saving.md)
 - [A relayed receipt counted after its signer had lost its store (fixed)](bugs/attachments/stale-relayed-receipt.md)
 - [The status showed 0 on the device with the last copy of an attachment (fixed)](bugs/attachments/status-ignores-last-copy.md)
 - [Downtime never counted for an attachment that was recorded with an unconfirmed clock (fixed)](bugs/attachments/unconfirmed-clock-retains-attachment.md)
+- [A saved attachment was `stored` after a start with an unreadable `state` (fixed)](bugs/attachments/unreadable-state-reports-stored.md)
 - [The holder of an unsaved attachment could not retire (fixed)](bugs/attachments/unsaved-attachment-blocks-holder-retire.md)
+- [An upgrade renewed an expired attachment (fixed)](bugs/attachments/upgrade-renews-expired-attachment.md)
+- [Holders from release 0.2.0 never replaced one another (fixed)](bugs/attachments/upgraded-holders-replace-nobody.md)
 
 ## Bugs: clients
 
@@ -241,12 +269,20 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [A put whose client left kept an attachment that nobody could read or delete](bugs/clients/closed-put-leaves-attachment.md)
 - [Requests of closed clients lock the API](bugs/clients/closed-requests-lock-api.md)
 - [A timed-out `thenCombine` of another future loses a batch (open)](bugs/clients/combined-argument-skips-messages.md)
+- [New commands failed against a running 0.2.0 node without naming the cause (fixed)](bugs/clients/commands-on-earlier-node.md)
 - [A timed-out stage lost a batch that another task had decoded](bugs/clients/composed-task-skips-messages.md)
 - [Callbacks that wait for composed futures stalled all callbacks](bugs/clients/composed-waits-stall-callbacks.md)
 - [`attachment get` exited with 0 and another file's content](bugs/clients/concurrent-gets-share-temporary-file.md)
+- [Unavailable attachments blocked the dashboard's others](bugs/clients/dashboard-attachments-block.md)
+- [The dashboard showed a cut-off history as complete](bugs/clients/dashboard-cut-off-history.md)
+- [The dashboard hid the effects of a limit](bugs/clients/dashboard-follow-form.md)
 - [The dashboard loses its reader's position during a catch-up](bugs/clients/dashboard-loses-position.md)
+- [An open on-demand channel caused traffic](bugs/clients/dashboard-on-demand-traffic.md)
+- [A photo ended the dashboard's live view](bugs/clients/dashboard-photo-ends-live-view.md)
+- [A dashboard post lost its attachment](bugs/clients/dashboard-post-loses-attachment.md)
 - [The browser's profile holds a private channel's text](bugs/clients/dashboard-private-plaintext-on-disk.md)
 - [An open dashboard sent the API token to the port's next owner](bugs/clients/dashboard-sends-permanent-token.md)
+- [The dashboard sent queued text to the port's next owner](bugs/clients/dashboard-sends-text-to-next-owner.md)
 - [The dashboard says that messages have not arrived when they have](bugs/clients/dashboard-stale-gap.md)
 - [The dashboard's test of a slow catch-up fails intermittently](bugs/clients/dashboard-test-races.md)
 - [doctor measures another volume](bugs/clients/doctor-measures-other-volume.md)
@@ -256,15 +292,18 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [A failed enrollment adds a device to the roster](bugs/clients/failed-enroll-adds-device.md)
 - [A follow inside the callback of a follow hangs](bugs/clients/follow-callback-deadlock.md)
 - [A late reply to Follow redirects the typed text](bugs/clients/follow-reply-redirects-text.md)
+- [A page of a forked feed was downloaded many times over (fixed)](bugs/clients/forked-feed-page-repeats.md)
 - [`attachment get` hung on a frozen node](bugs/clients/frozen-node-hangs-attachment-get.md)
 - [A full map never converges](bugs/clients/full-map-never-converges.md)
 - [A half-close truncates a long response](bugs/clients/half-close-truncates-response.md)
+- [`baltic history` abandoned a page that was still arriving (fixed)](bugs/clients/history-command-timeout.md)
 - [A burst of history reads used up the threads and the heap](bugs/clients/history-reads-exhaust-threads.md)
 - [Timed-out stages of a quiet channel accumulate until its next message (open)](bugs/clients/idle-polls-accumulate-stages.md)
 - [A read of the device stream failed when a channel became current](bugs/clients/incomplete-channels-race.md)
 - [A timed-out stage that is awaited again repeats its batch (open for `anyOf`)](bugs/clients/indirect-retrieval-repeats-messages.md)
 - [device install fails after it has enrolled](bugs/clients/install-fails-after-enrolling.md)
 - [A callback's interrupt flag fails the next read](bugs/clients/interrupted-callback-fails-read.md)
+- [A holder on an island made a page `complete` (fixed)](bugs/clients/islanded-holder-completes-page.md)
 - [A key's arrival has no event](bugs/clients/key-arrival-has-no-event.md)
 - [A large paste stops all posts of a tab](bugs/clients/large-paste-blocks-posting.md)
 - [A timeout on a later stage of a read skips a batch](bugs/clients/later-stage-timeout-skips-batch.md)
@@ -282,14 +321,18 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [After the loss of the store, `notify` missed evicted messages without a gap](bugs/clients/notify-empty-position-hides-gap.md)
 - [`notify` exited when it could not write its position](bugs/clients/notify-exits-on-full-disk.md)
 - [`baltic notify` skipped new messages after the loss of the store (fixed)](bugs/clients/notify-first-position.md)
+- [A new password made `notify` skip its pending ids (fixed)](bugs/clients/notify-password-change.md)
 - [An old unsaved post is shown as the newest](bugs/clients/old-unsaved-post-shown-as-newest.md)
 - [On-demand phones without a direct link never exchanged their digests](bugs/clients/on-demand-digest-never-converges.md)
+- [On-demand peers keep a phone from its pages](bugs/clients/on-demand-peers-block-pages.md)
+- [On-demand peers keep a post from being saved](bugs/clients/on-demand-peers-block-saving.md)
 - [A timeout on another future's stage skips a decoded batch (open)](bugs/clients/outer-timeout-skips-messages.md)
 - [Commands succeed without their output](bugs/clients/output-failure-exits-zero.md)
 - [A node's own revocation confirmed others that it could not spread](bugs/clients/own-revocation-confirms-others.md)
 - [A revocation through the revoked device is reported as not in effect](bugs/clients/own-revocation-reported-ineffective.md)
 - [A page that was read before the first link was empty](bugs/clients/page-after-sync-is-empty.md)
 - [Each part of a page downloaded the whole page](bugs/clients/page-parts-repeat-download.md)
+- [Three false alarms of the random histories](bugs/clients/page-timeout-in-histories.md)
 - [The timeouts of queued pages added up](bugs/clients/page-timeouts-accumulate.md)
 - [Pages from two peers had a post and its retry](bugs/clients/pages-of-two-peers-repeat-post.md)
 - [A plain read ends silently at a pruned gap](bugs/clients/plain-read-ends-at-pruned-gap.md)
@@ -320,6 +363,7 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [The advice of `offset_mismatch` makes a reader skip a message of another channel](bugs/clients/shared-key-repeats-id.md)
 - [A cache with only short sessions never evicted](bugs/clients/short-sync-never-evicts.md)
 - [A sync succeeded while an attachment was unsaved](bugs/clients/short-sync-omits-attachment.md)
+- [Short syncs kept fetching an unfollowed channel (fixed)](bugs/clients/short-syncs-fetch-unfollowed.md)
 - [Slow callbacks used up the threads](bugs/clients/slow-callbacks-exhaust-threads.md)
 - [A page timed out while it was arriving](bugs/clients/slow-link-page-never-arrives.md)
 - [One slow follower delayed a digest for all](bugs/clients/slow-peer-delays-digest.md)
@@ -344,6 +388,7 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [A truncated class archive crashes every command](bugs/clients/truncated-class-archive.md)
 - [A follow inside a read's callback hangs the unfollow](bugs/clients/unfollow-callback-deadlock.md)
 - [An unfollowed on-demand channel was downloaded after a restart](bugs/clients/unfollowed-on-demand-downloads.md)
+- [A page of a removed member downloaded the whole channel (fixed)](bugs/clients/unreadable-page-downloads-channel.md)
 - [Many unsaved posts freeze the tab](bugs/clients/unsaved-backlog-freezes-page.md)
 - [Callbacks that wait for a future stall all futures](bugs/clients/waiting-callbacks-stall-futures.md)
 - [A reader that waits on an empty channel is not told of pruned messages](bugs/clients/waiting-reader-misses-pruned-gap.md)
@@ -353,25 +398,37 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 
 - [Replayed beacons kept two dead directories elected](bugs/network/beacon-replay.md)
 - [The checker counted a broken link as working after a rebind](bugs/network/checker-replaced-link-after-rebind.md)
+- [A contact that had replied was not dialed after an outage](bugs/network/configured-contact-never-redialed.md)
 - [A congested hub grafted more and more parents](bugs/network/congested-hub-grafted-more-parents.md)
+- [Phones at a site did not wait for a contact that seemed near, or had no address yet](bugs/network/contact-not-awaited-at-a-site.md)
+- [Crossed invites reported success without a link](bugs/network/crossed-invites.md)
 - [UDP kept the source address of a dead interface](bugs/network/default-route-failover.md)
 - [A test dialed a TCP port that its endpoint had not bound](bugs/network/descriptor-test-dials-unbound-port.md)
 - [A firewall test needed a TCP port that it had not reserved](bugs/network/firewall-test-tcp-port.md)
+- [Nobody dialed a contact's address after it had moved to another server](bugs/network/floating-contact-address.md)
 - [The backoff of offers outlasted the fault](bugs/network/handshake-backoff-outlasts-fault.md)
 - [One wrong host failed a dial on all its candidates](bugs/network/invalid-reply-fails-dial.md)
 - [A second acceptance broke an invite](bugs/network/invite-accepted-twice.md)
 - [The ninth invite ended the first](bugs/network/invite-evicted.md)
 - [The limit of invites gives an internal error](bugs/network/invite-limit-internal-error.md)
 - [Tickets dropped self-assigned IPv4 addresses](bugs/network/invite-link-local-lan.md)
+- [An invite left out a routed private address](bugs/network/invite-omits-routed-address.md)
+- [An invite was valid after eight hours of suspension](bugs/network/invite-outlives-suspension.md)
+- [A site without an uplink confirmed a phone that reached the fleet](bugs/network/island-confirms-returning-phone.md)
+- [Four kinds of site still confirm a phone that can reach the fleet (open)](bugs/network/island-marks-missing.md)
 - [Only some members of an island dialed contacts](bugs/network/island-with-public-member.md)
+- [A device answered a probe before it had noticed its own suspension](bugs/network/joint-wake-up-stale-seed.md)
 - [Two sites did not merge over a second LAN](bugs/network/lan-between-full-sites.md)
+- [Syncs and contacts' replies restarted the LAN entry](bugs/network/lan-entry-never-ends.md)
 - [Announcements from link-local addresses were discarded](bugs/network/lan-ipv6-only.md)
 - [A failed lookup was repeated only once a minute](bugs/network/lan-island-contact-name.md)
 - [A device with a second interface did not join a LAN without DHCP](bugs/network/lan-link-local-second-interface.md)
 - [Members with and without IPv4 used different mDNS groups](bugs/network/lan-mixed-families.md)
+- [Only a member that was out of range probed the LAN](bugs/network/lan-prober-out-of-range.md)
 - [Two components on one LAN never compared their roots](bugs/network/lan-roots-never-compared.md)
 - [Entries of other LANs filled the LAN table](bugs/network/lan-table-full.md)
 - [A phone far from the roots never used its route](bugs/network/large-island-one-uplink.md)
+- [A starved dialer reported a link that its peer had never opened](bugs/network/link-reported-before-first-frame.md)
 - [Two lossy phones made the contacts drop all UDP](bugs/network/lossy-phones-disable-udp.md)
 - [A link stayed open at one end while its control lane was stuck](bugs/network/lost-control-frame-half-done.md)
 - [A lost side branch kept a reader behind](bugs/network/lost-side-branch-keeps-reader-behind.md)
@@ -379,15 +436,22 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [A contact that moved with its name stayed isolated](bugs/network/moved-contact-name.md)
 - [The NAT check could fail by chance](bugs/network/nat-check-fails-by-chance.md)
 - [One address could occupy all handshake slots](bugs/network/one-address-takes-handshake-slots.md)
+- [Open invites made a contact refuse every link](bugs/network/open-invites-refuse-links.md)
 - [After a long outage, the cycle through the contacts took over a minute](bugs/network/outage-with-dead-contacts.md)
+- [A process short of CPU time took its own stalls for network faults](bugs/network/own-stalls-blamed-on-peers.md)
 - [Links carried only heartbeats below the base MTU](bugs/network/path-mtu-shrinks.md)
+- [The stalls of peers lowered the uplink's estimate for a minute](bugs/network/peers-stalls-lower-uplink-capacity.md)
 - [A restart forgot the punch budget](bugs/network/punch-budget-restart.md)
 - [Nobody dialed a new contact at a revoked one's address](bugs/network/revoked-contact-replaced.md)
 - [Returns through one saturated relay missed their deadline](bugs/network/saturated-relay.md)
+- [A phone behind a symmetric NAT misses 60 s under a saturated uplink (open)](bugs/network/saturated-uplink-symmetric-nat.md)
+- [The roots of a joiner's second contact were discarded](bugs/network/second-contact-never-compared.md)
 - [Phones that returned together at a site claimed `caughtUp` eight hours behind](bugs/network/site-return-claims-caught-up.md)
+- [Two failed dials of a holder counted as an empty search](bugs/network/stale-route-confirms-follower.md)
 - [A shortage of CPU time lowered the uplink's estimate for minutes](bugs/network/stall-lowers-uplink-capacity.md)
 - [Comparisons of statements filled a slow uplink](bugs/network/statements-fill-slow-uplink.md)
 - [A stall that no timer noticed lowered the uplink's estimate for a minute (open in part)](bugs/network/unnoticed-stall-lowers-uplink-capacity.md)
+- [A visiting phone keeps a site from being `caughtUp` (open)](bugs/network/visitor-withholds-caught-up.md)
 
 ## Bugs: order
 
@@ -407,10 +471,12 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [Evidence covers one feed](bugs/order/evidence-covers-one-feed.md)
 - [Evidence of a lost, unsaved message kept a reader behind](bugs/order/evidence-of-unsaved-message.md)
 - [Failing disk caught up](bugs/order/failing-disk-caught-up.md)
+- [A channel that was followed after the first short sync ignored that sync's headers (fixed)](bugs/order/first-sync-skips-dependency-scan.md)
 - [`follow_scan_delays_caught_up`](bugs/order/follow-scan-delays-caught-up.md)
 - [Follows block saving](bugs/order/follows-block-saving.md)
 - [Forget-backlog keeps saved length](bugs/order/forget-backlog-keeps-saved-length.md)
 - [`forget-backlog` also covered later posts and later damage](bugs/order/forgetting-covers-later-events.md)
+- [A wiped reader had a forked author's later posts without earlier ones (open, not traced)](bugs/order/fork-below-floor-order.md)
 - [Fork despite evidence](bugs/order/fork-despite-evidence.md)
 - [After a kill, an author with a forked feed counted a saved post as unsaved](bugs/order/forked-author-forgets-saved.md)
 - [Forked author releases saved](bugs/order/forked-author-releases-saved.md)
@@ -450,12 +516,15 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [A preview repeated a stored post](bugs/order/preview-repeats-post.md)
 - [Preview reply order](bugs/order/preview-reply-order.md)
 - [A weak downlink fetched previews twice](bugs/order/preview-requested-twice.md)
+- [A preview was requested again while it was arriving (fixed)](bugs/order/preview-requested-while-arriving.md)
 - [A restart before the next tick drops dependency evidence](bugs/order/prompt-restart-drops-dependency-evidence.md)
 - [Pruned dependency stays behind](bugs/order/pruned-dependency-stays-behind.md)
 - [`queued_channels_false_caught_up`](bugs/order/queued-channels-false-caught-up.md)
 - [Read error accepts key conflict](bugs/order/read-error-accepts-key-conflict.md)
 - [A holder on a read-only file system does not start](bugs/order/read-only-holder-serves-nothing.md)
+- [A readmitted member's device stream had old posts after new ones, unmarked](bugs/order/readmitted-member-unmarked-posts.md)
 - [Refused post drops dependency](bugs/order/refused-post-drops-dependency.md)
+- [The false head of a rejected member delayed `caughtUp` by an hour](bugs/order/rejected-source-delays-caught-up.md)
 - [Release evicted dependency](bugs/order/release-evicted-dependency.md)
 - [Release skips saved predecessor](bugs/order/release-skips-saved-predecessor.md)
 - [Repeat drops dependencies](bugs/order/repeat-drops-dependencies.md)
@@ -476,6 +545,7 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [Short connections never save](bugs/order/short-connections-never-save.md)
 - [Short syncs ignored a header that named a missing saved post](bugs/order/short-sync-ignores-dependency.md)
 - [A phone that synced and lost its store released a saved post](bugs/order/short-sync-releases-saved.md)
+- [A phone that only synced never released a lost post (fixed)](bugs/order/short-syncs-never-release.md)
 - [`since_fork_false_caught_up`](bugs/order/since-fork-false-caught-up.md)
 - [stale_peers_never_compared](bugs/order/stale-peers-never-compared.md)
 - [The device stream took a stopped or stale scan for complete](bugs/order/stale-scan-passes-predecessors.md)
@@ -483,6 +553,7 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [Messages that were stored without offsets returned after their pruning](bugs/order/undelivered-prefix-fetched-again.md)
 - [Unfollow during merge stops device stream](bugs/order/unfollow-during-merge-stops-device-stream.md)
 - [Unopened channel breaks post order](bugs/order/unopened-channel-breaks-post-order.md)
+- [A post overtook an unsaved one whose log was unreadable](bugs/order/unreadable-unsaved-head.md)
 - [Wiped author device order](bugs/order/wiped-author-device-order.md)
 - [A post after the loss of the store overtakes a post of a channel that its author has left](bugs/order/wiped-author-omits-left-channel.md)
 - [A post after the loss of the store overtakes a post that only a saved length covers](bugs/order/wiped-author-omits-saved-length.md)
@@ -506,6 +577,7 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [A sync was complete before the device had signed a grant](bugs/private/complete-sync-omits-grant.md)
 - [A carrier can match an alias to its private channel](bugs/private/dependency-reveals-alias.md)
 - [A digest ended the grant delay](bugs/private/digest-ends-grant-delay.md)
+- [An empty private channel lost `caughtUp` every 76 s](bugs/private/empty-replica-recruited-without-end.md)
 - [A refused revocation is listed as revoked](bugs/private/failed-revoke-listed-as-revoked.md)
 - [A revoked or replaced administrator grants keys in a partition](bugs/private/former-administrator-grants-in-partition.md)
 - [A removed device's attestation emptied the roster](bugs/private/former-member-empties-roster.md)
@@ -517,9 +589,11 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [A revoked administrator's addition counted everywhere after a partition](bugs/private/late-addition-outlasts-partition.md)
 - [A member that followed after the revocation accepted a later addition](bugs/private/late-follower-accepts-revoked-addition.md)
 - [A logged post under a lost epoch blocked its channel](bugs/private/lost-epoch-blocks-channel.md)
+- [Three posts with a lost epoch hid a later saved post](bugs/private/lost-epoch-posts-block-stream.md)
 - [A former follower without its store attested nothing](bugs/private/lost-store-attests-nothing.md)
 - [A lost store ended the wait before a grant](bugs/private/lost-store-grants-unchecked-addition.md)
 - [A mistyped private name was an open channel](bugs/private/mistyped-private-name-plaintext.md)
+- [A sync did not wait for the key of an on-demand channel (fixed)](bugs/private/on-demand-sync-omits-key.md)
 - [An outsider's statement made a stale roster count as recent](bugs/private/outsider-roster-version.md)
 - [A post during the grant delay used a key that another member lacked](bugs/private/post-during-grant-delay.md)
 - [A post ended the grant delay](bugs/private/post-ends-grant-delay.md)
@@ -539,7 +613,7 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [A member that had unfollowed granted no key](bugs/private/private-unfollowed-member-never-grants.md)
 - [A post on waking reached a removed member](bugs/private/private-wakeup-stale-key.md)
 - [A reappointment revived an administrator's old changes](bugs/private/reappointment-revives-changes.md)
-- [A reappointment revived a removal](bugs/private/reappointment-revives-removal.md)
+- [A reappointment removed a readmitted member (fixed)](bugs/private/reappointment-revives-removal.md)
 - [`release` left a private channel waiting](bugs/private/release-ignores-private-wait.md)
 - [A removed member lost its keys with its store](bugs/private/removed-member-evicted-grant.md)
 - [A removed member's stream ends before messages that it can read](bugs/private/removed-member-stream-truncated.md)
@@ -592,6 +666,7 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [Cache forgets saved post](bugs/retention/cache-forgets-saved-post.md)
 - [Readers were not told of a backlog that a cache had skipped](bugs/retention/cache-hides-skipped-backlog.md)
 - [A cache skipped a backlog that fitted, and downloaded one that did not](bugs/retention/cache-skips-wrong-backlogs.md)
+- [`set-retention` failed at once at a channel's only follower (fixed)](bugs/retention/confirmation-ignores-recruits.md)
 - [counter_version_off_order](bugs/retention/counter-version-off-order.md)
 - [`covered_branch_follows_merge`](bugs/retention/covered-branch-follows-merge.md)
 - [damage_below_peers_floor_fills_disk](bugs/retention/damage-below-peers-floor-fills-disk.md)
@@ -603,6 +678,7 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [Evicted post stays stored](bugs/retention/evicted-post-stays-stored.md)
 - [Evidence outlasted the retention of its backlog](bugs/retention/expired-backlog-stays-behind.md)
 - [`set-retention` confirmed an extension that no holder had](bugs/retention/extension-confirmed-without-holders.md)
+- [An extension was confirmed by members without any message (fixed)](bugs/retention/extension-saved-at-empty-logs.md)
 - [forgotten_detached_head_returns](bugs/retention/forgotten-detached-head-returns.md)
 - [fork_above_pruned_prefix](bugs/retention/fork-above-pruned-prefix.md)
 - [The search for a fork repeats forever below its peers' floor](bugs/retention/fork-search-below-peers-floor.md)
@@ -627,6 +703,7 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [A limited device gave no floor, so nobody could fetch from it](bugs/retention/limited-holder-withholds-floors.md)
 - [A pruned log depended on files that were documented as derived](bugs/retention/lost-runs-drop-retained-log.md)
 - [`lowered_since_misses_fork`](bugs/retention/lowered-since-misses-fork.md)
+- [The outbox kept the payload of an evicted post](bugs/retention/outbox-keeps-pruned-payload.md)
 - [outvoted_floor_order](bugs/retention/outvoted-floor-order.md)
 - [The tombstones of own posts displaced every message of a cache](bugs/retention/own-tombstones-exceed-limit.md)
 - [paused_followers_hide_posts](bugs/retention/paused-followers-hide-posts.md)
@@ -656,6 +733,7 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [replica_empty_floor_order](bugs/retention/replica-empty-floor-order.md)
 - [A restart undid the sealing of a segment](bugs/retention/restart-forgets-segment-rollover.md)
 - [A restored clock counted downtime that preceded the messages](bugs/retention/restored-clock-prunes-new-messages.md)
+- [A retained branch arrives only as backfill (open)](bugs/retention/retained-branch-is-backfill.md)
 - [A retained false head kept a complete member from `caughtUp`](bugs/retention/retained-false-head.md)
 - [retention_cross_channel_gap](bugs/retention/retention-cross-channel-gap.md)
 - [retention_empty_log_gap](bugs/retention/retention-empty-log-gap.md)
@@ -666,6 +744,8 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [retention_silent_gap](bugs/retention/retention-silent-gap.md)
 - [Restarted neighbors forgot a step of their clocks](bugs/retention/retention-step-forgotten.md)
 - [reused_sequence_below_floor](bugs/retention/reused-sequence-below-floor.md)
+- [A short sync after a reboot discards the downtime (open)](bugs/retention/short-sync-discards-downtime.md)
+- [A phone with only short syncs never deleted expired data](bugs/retention/short-sync-never-prunes.md)
 - [An archive sent history that `since` excludes](bugs/retention/since-archive-sends-excluded.md)
 - [since_corrected_clock](bugs/retention/since-corrected-clock.md)
 - [since_excluded_predecessor_hold](bugs/retention/since-excluded-predecessor-hold.md)
@@ -699,6 +779,7 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [A policy from a fast clock beat the end of retention](bugs/retention/stale-policy-loses-to-future.md)
 - [A cursor that survived the loss of the store was not told of a pruned feed](bugs/retention/surviving-cursor.md)
 - [A device that had unfollowed an on-demand channel could not be recruited](bugs/retention/unfollowed-on-demand.md)
+- [A clock step during a restart counted as downtime](bugs/retention/unobserved-clock-step.md)
 - [An archive with a bad sector was never pruned](bugs/retention/unreadable-archive-never-pruned.md)
 - [One holder's read error brought pruned content back](bugs/retention/unreadable-holder-revives-pruned.md)
 - [untimed_repeat_before_pruning](bugs/retention/untimed-repeat-before-pruning.md)
@@ -716,6 +797,7 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [Sixteen busy replicas kept a seventeenth channel from being saved](bugs/saving/busy-replicas-starve-channel.md)
 - [A logged post whose outbox block was damaged was never saved](bugs/saving/damaged-outbox-forgets-logged-post.md)
 - [A replica acknowledged posts before its large log was checked](bugs/saving/damaged-replica-acknowledges-unchecked.md)
+- [A post became `saved` by a holder that had been erased (fixed)](bugs/saving/delayed-record-counts-erased-holder.md)
 - [doctor reported a repaired own feed](bugs/saving/doctor-stale-own-feed.md)
 - [extended_period_history_follows_successors](bugs/saving/extended-period-history-follows-successors.md)
 - [In a forked feed a post stayed stored after its successor was saved](bugs/saving/forked-predecessor-stays-stored.md)

@@ -21,3 +21,5 @@ The trace shows no wrong size estimate, and the seed is [marginal without the pa
 The likeliest fix is that a member whose sources are all relayed links to a relay that holds the channel. It is untried.
 
 Still to run: the random histories with `MESSAGE_SIZES` without the fix, and `baltic bench catch-up` before and after.
+
+`PreviewFetcher.recordArrivingBytes` has since landed alone, so drop that part when it conflicts. With the patch, case 1 of `SharedRelayTest` failed too, untraced.
