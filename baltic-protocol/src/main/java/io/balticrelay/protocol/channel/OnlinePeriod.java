@@ -1,6 +1,6 @@
 package io.balticrelay.protocol.channel;
 
-/** The time for which a device has had a responsive link, without a suspension. */
+/** The running time for which a device has had a responsive link, without a suspension. */
 public final class OnlinePeriod {
   private final NodeContext context;
   private boolean isOnline;
@@ -19,7 +19,7 @@ public final class OnlinePeriod {
     if (hasResponsiveLink != isOnline || newResumeCount != resumeCount) {
       isOnline = hasResponsiveLink;
       resumeCount = newResumeCount;
-      startMillis = context.getTimeMillis();
+      startMillis = context.getRunningMillis();
       number++;
     }
   }
@@ -31,6 +31,6 @@ public final class OnlinePeriod {
 
   /** Returns the length of the present period, or -1 if no link responds. */
   public long getDurationMillis() {
-    return isOnline ? context.getTimeMillis() - startMillis : -1;
+    return isOnline ? context.getRunningMillis() - startMillis : -1;
   }
 }

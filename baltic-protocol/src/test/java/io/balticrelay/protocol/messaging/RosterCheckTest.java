@@ -98,6 +98,23 @@ class RosterCheckTest {
   }
 
   @Test
+  void stallsDoNotShortenTheWaitForALaterLink() {
+    publishRemoval();
+    author.postMessage();
+    fleet.linkDevices(author, fleet.addFollower(DeviceClass.LAPTOP));
+    fleet.advanceTime(1_000);
+    for (int elapsedMillis = 0; elapsedMillis < 12_000; elapsedMillis++) {
+      author.stalledMillis++;
+      fleet.advanceTime(1);
+    }
+    fleet.advanceTime(1_000);
+    fleet.linkToAll(author, laptops);
+    fleet.advanceTime(10_000);
+
+    assertThat(knownRemovalCounts).containsExactly(1);
+  }
+
+  @Test
   void postAfterAWakeUpWaitsForALaterLink() {
     FakeDevice stale = fleet.addFollower(DeviceClass.LAPTOP);
     fleet.linkDevices(author, stale);

@@ -230,6 +230,25 @@ class PrivateKeyDurabilityTest extends PrivateChannelFixture {
   }
 
   @Test
+  void pauseDoesNotShortenTheGrantDelay() {
+    followChannel(newcomer);
+    saveText(creator, "first");
+    addMember(member);
+    creator.closeProcess();
+    world.awaitResult(member.getNode().followChannel(channel));
+    world.runFor(3_000);
+
+    member.freezeProcess(false);
+    world.runFor(12_000);
+    member.bringOnline();
+    world.runFor(1_000);
+
+    assertThat(readTexts(member)).isEmpty();
+    world.runFor(10_000);
+    assertThat(readTexts(member)).containsExactly("first");
+  }
+
+  @Test
   void postDuringTheGrantDelayUsesTheGrantedKey() {
     Device author = world.devices.get(0);
     Device reader = world.devices.get(1);

@@ -40,6 +40,8 @@ final class CredentialGrantDelay {
   private final Map<Long, Integer> onlineMillis = new HashMap<>();
 
   private long draftDeadlineMillis = Long.MIN_VALUE;
+  private long sampleDueMillis = Long.MAX_VALUE;
+  private long stalledMillis;
 
   /** Takes the {@code expiryListener} that runs when the delay of a grant has ended. */
   CredentialGrantDelay(NodeServices services, ChannelId channel, Runnable expiryListener) {
@@ -58,7 +60,7 @@ final class CredentialGrantDelay {
   /** Starts the delay of each new element of {@code grants}, and returns those still delayed. */
   Set<Statement> selectDelayedGrants(Set<Statement> grants) {
     deadlinesMillis.keySet().retainAll(grants);
-    long nowMillis = scheduler.getTimeMillis();
+    long nowMillis = getRunningMillis();
     Set<Statement> delayedGrants = new HashSet<>();
     for (Statement grant : grants) {
       long deadlineMillis =
@@ -71,18 +73,30 @@ final class CredentialGrantDelay {
       if (deadlineMillis > nowMillis) {
         delayedGrants.add(grant);
         expiryTimer.scheduleWithin(deadlineMillis - nowMillis);
-        sampleTimer.scheduleWithin(SAMPLE_MILLIS);
+        scheduleSample();
       }
     }
     return delayedGrants;
   }
 
+  /** Stands still while a sample is overdue, since a stalled process reads no withdrawal. */
+  private long getRunningMillis() {
+    return Math.min(scheduler.getTimeMillis(), sampleDueMillis) - stalledMillis;
+  }
+
+  private void scheduleSample() {
+    sampleDueMillis = Math.min(sampleDueMillis, scheduler.getTimeMillis() + SAMPLE_MILLIS);
+    sampleTimer.scheduleWithin(SAMPLE_MILLIS);
+  }
+
   /** The value needs no sync, since its loss only lengthens a delay. */
   private void recordOnlineTime() {
+    stalledMillis += Math.max(0, scheduler.getTimeMillis() - sampleDueMillis);
+    sampleDueMillis = Long.MAX_VALUE;
     if (!hasDelayedGrant()) {
       return;
     }
-    sampleTimer.scheduleWithin(SAMPLE_MILLIS);
+    scheduleSample();
     if (services.getProtocol().getMembership().getState() != Membership.State.CONNECTED) {
       return;
     }
@@ -101,7 +115,7 @@ final class CredentialGrantDelay {
   }
 
   boolean hasDelayedGrant() {
-    long nowMillis = scheduler.getTimeMillis();
+    long nowMillis = getRunningMillis();
     return deadlinesMillis.values().stream().anyMatch(deadlineMillis -> deadlineMillis > nowMillis);
   }
 
@@ -110,7 +124,7 @@ final class CredentialGrantDelay {
    * without a wait follows each wait, so that a faulty member's repeated grants stop no author.
    */
   boolean shouldHoldDrafts() {
-    long nowMillis = scheduler.getTimeMillis();
+    long nowMillis = getRunningMillis();
     if (!hasDelayedGrant()) {
       return false;
     }
