@@ -47,6 +47,24 @@ class InviteOutcomeTest {
         .allMatch(member -> member.membership.getNetworkProblems().isEmpty());
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 10, 30, 50, 70})
+  void twoInvitesOfTheHigherIdGiveOneLink(int offsetMillis) {
+    network.delaysAcceptors = true;
+    TestMember offerer = first.id.compareTo(second.id) > 0 ? first : second;
+    TestMember answerer = offerer.equals(first) ? second : first;
+    String firstAnswer = createAnswer(offerer, answerer);
+    String secondAnswer = createAnswer(offerer, answerer);
+
+    network.schedule(100, () -> offerer.membership.completeInvite(firstAnswer, results::add));
+    network.schedule(
+        100 + offsetMillis, () -> offerer.membership.completeInvite(secondAnswer, results::add));
+    network.runFor(30_000);
+
+    assertThat(results).containsExactly(null, null);
+    assertThat(TestNetwork.countComponents(network.members)).isOne();
+  }
+
   @Test
   void inviteFailsUnlessThePeerConfirmsTheLink() {
     network.frameFilter = (sender, frame) -> !(sender.equals(second) && frame instanceof Hello);
