@@ -44,6 +44,7 @@ final class Contact {
 
   long dialMillis = -1;
   long replyMillis = -1;
+  long lastTimeoutMillis = -1;
   long retryMillis;
   NetworkProblem.@Nullable Cause failure;
 
