@@ -404,6 +404,7 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [Crossed invites reported success without a link](bugs/network/crossed-invites.md)
 - [UDP kept the source address of a dead interface](bugs/network/default-route-failover.md)
 - [A test dialed a TCP port that its endpoint had not bound](bugs/network/descriptor-test-dials-unbound-port.md)
+- [Two invites of one offerer cancelled each other](bugs/network/double-invite-cancels-both.md)
 - [A firewall test needed a TCP port that it had not reserved](bugs/network/firewall-test-tcp-port.md)
 - [Nobody dialed a contact's address after it had moved to another server](bugs/network/floating-contact-address.md)
 - [The backoff of offers outlasted the fault](bugs/network/handshake-backoff-outlasts-fault.md)
@@ -449,6 +450,7 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [Phones that returned together at a site claimed `caughtUp` eight hours behind](bugs/network/site-return-claims-caught-up.md)
 - [Two failed dials of a holder counted as an empty search](bugs/network/stale-route-confirms-follower.md)
 - [A shortage of CPU time lowered the uplink's estimate for minutes](bugs/network/stall-lowers-uplink-capacity.md)
+- [Stalls throttled the dials of silent contacts](bugs/network/stalls-throttle-contact-dials.md)
 - [Comparisons of statements filled a slow uplink](bugs/network/statements-fill-slow-uplink.md)
 - [A stall that no timer noticed lowered the uplink's estimate for a minute (open in part)](bugs/network/unnoticed-stall-lowers-uplink-capacity.md)
 - [A visiting phone keeps a site from being `caughtUp` (open)](bugs/network/visitor-withholds-caught-up.md)
@@ -642,6 +644,7 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [A removal stayed on the administrator's phone after a successful sync](bugs/private/short-sync-omits-removal.md)
 - [A member's slow clock removes a device that the authority has attested](bugs/private/slow-clock-voids-attested-addition.md)
 - [An appointment from a fast clock beat a later one](bugs/private/stale-appointment-loses-to-future.md)
+- [Stalls used up the wait for further links](bugs/private/stalls-consume-roster-delay.md)
 - [A revocation or policy is reported as spread over dead links](bugs/private/statement-exit-code-dead-links.md)
 - [A replaced administrator undid a removal that the appointment lacked](bugs/private/stolen-key-undoes-uncopied-removal.md)
 - [An existing `store/` stayed readable for all users](bugs/private/store-directory-readable.md)
