@@ -32,6 +32,8 @@ final class MappingTester {
   private static final int OVERLOAD_QUEUE_MILLIS = 1000;
   private static final long OVERLOAD_MEMORY_MICROS = 20_000_000;
   private static final long OVERLOAD_INTERVAL_MICROS = 4_000_000;
+  private static final long RECOVERY_STEP_MICROS = 2_000_000;
+  private static final int RECOVERY_STEP_COUNT = 8;
 
   /** Half of the joins that a contact admits, so that devices without links keep the rest. */
   private static final int DIALS_PER_SECOND = 50;
@@ -101,12 +103,20 @@ final class MappingTester {
         || uplink.queueMillis() >= OVERLOAD_QUEUE_MILLIS) {
       overloadEndMicros = nowMicros + OVERLOAD_MEMORY_MICROS;
     }
-    if ((nowMicros < overloadEndMicros && nowMicros < responseMicros + OVERLOAD_INTERVAL_MICROS)
+    if (nowMicros < responseMicros + computeResponseIntervalMicros(nowMicros)
         || !dialLimiter.tryAcquire(nowMicros / 1000, true)) {
       return false;
     }
     responseMicros = nowMicros;
     return true;
+  }
+
+  /** After an overload the rate doubles stepwise, since the full rate would cause the next one. */
+  private long computeResponseIntervalMicros(long nowMicros) {
+    long stepCount = Math.max(0, nowMicros - overloadEndMicros) / RECOVERY_STEP_MICROS;
+    return overloadEndMicros == 0 || stepCount >= RECOVERY_STEP_COUNT
+        ? 0
+        : OVERLOAD_INTERVAL_MICROS >> stepCount;
   }
 
   private final class Test {
