@@ -175,6 +175,20 @@ public final class SessionTable {
     return link != null && link.isAlive();
   }
 
+  /** Returns whether another link of this member runs in a tunnel through {@code session}. */
+  public boolean isRelayOfOwnLink(Session session) {
+    Connection carrier = session.getConnection();
+    return carrier.isCarryingTunnel()
+        && links.values().stream()
+            .anyMatch(
+                link ->
+                    !link.equals(session)
+                        && link.isRelayed()
+                        && link.getConnection()
+                            .getRemoteAddress()
+                            .equals(carrier.getRemoteAddress()));
+  }
+
   /** Returns whether a handshake, a dial or another link depends on {@code session}. */
   public boolean isInUse(Session session) {
     return session.getConnection().isCarryingTunnel()
