@@ -12,11 +12,18 @@ enum LinkOrigin {
   REFERRAL(Counter.LINKS_FROM_REFERRALS),
   PARTITION_REPAIR(Counter.LINKS_FROM_PARTITION_REPAIR),
   SHUFFLE(Counter.LINKS_FROM_SHUFFLES),
-  FORWARD_JOIN(Counter.LINKS_FROM_FORWARD_JOINS);
+  FORWARD_JOIN(Counter.LINKS_FROM_FORWARD_JOINS),
+  /** The peer is a shuffled entry that was taken instead of a new FORWARDJOIN's last member. */
+  SHUFFLE_FOR_WALK(Counter.LINKS_FROM_SHUFFLES);
 
   final Counter counter;
 
   LinkOrigin(Counter counter) {
     this.counter = counter;
+  }
+
+  /** Returns whether the link was opened to keep the overlay random, whatever the degree. */
+  boolean isRandomizing() {
+    return this == FORWARD_JOIN || this == SHUFFLE_FOR_WALK;
   }
 }
