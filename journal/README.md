@@ -407,6 +407,7 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [Two invites of one offerer cancelled each other](bugs/network/double-invite-cancels-both.md)
 - [A firewall test needed a TCP port that it had not reserved](bugs/network/firewall-test-tcp-port.md)
 - [Nobody dialed a contact's address after it had moved to another server](bugs/network/floating-contact-address.md)
+- [A forged beacon closed the only relay across a partition](bugs/network/forged-beacon-closes-only-relay.md)
 - [The backoff of offers outlasted the fault](bugs/network/handshake-backoff-outlasts-fault.md)
 - [One wrong host failed a dial on all its candidates](bugs/network/invalid-reply-fails-dial.md)
 - [A second acceptance broke an invite](bugs/network/invite-accepted-twice.md)
@@ -443,6 +444,7 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [Links carried only heartbeats below the base MTU](bugs/network/path-mtu-shrinks.md)
 - [The stalls of peers lowered the uplink's estimate for a minute](bugs/network/peers-stalls-lower-uplink-capacity.md)
 - [A restart forgot the punch budget](bugs/network/punch-budget-restart.md)
+- [A recovered contact was overloaded again by redials](bugs/network/recovered-contact-overloaded-again.md)
 - [Nobody dialed a new contact at a revoked one's address](bugs/network/revoked-contact-replaced.md)
 - [Returns through one saturated relay missed their deadline](bugs/network/saturated-relay.md)
 - [A phone behind a symmetric NAT misses 60 s under a saturated uplink (open)](bugs/network/saturated-uplink-symmetric-nat.md)
@@ -454,6 +456,7 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [Comparisons of statements filled a slow uplink](bugs/network/statements-fill-slow-uplink.md)
 - [A stall that no timer noticed lowered the uplink's estimate for a minute (open in part)](bugs/network/unnoticed-stall-lowers-uplink-capacity.md)
 - [A visiting phone keeps a site from being `caughtUp` (open)](bugs/network/visitor-withholds-caught-up.md)
+- [Walks replaced lost links although the passive view had entries](bugs/network/walks-replace-lost-random-links.md)
 
 ## Bugs: order
 
