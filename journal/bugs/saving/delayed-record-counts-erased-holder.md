@@ -7,3 +7,6 @@
 - **Test:** `DurableSaveTest`. It replaces a test that required the save after a disconnect.
 
 A second tester showed the same with a hung sync (`record/hung_record_counts_erased_holder`). A record whose sync has taken over 1 s now needs its holders still linked.
+
+**That case stays open:** its script passed once and then failed. Probably a later acknowledgement refills the batch, while `heldBatches` keeps the earlier holders.
+Untried: test whether the batch still has each recorded holder, and call `saveIfHeld` again after releasing it.
