@@ -11,7 +11,10 @@ import java.util.TreeSet;
 public final class Findings {
   public static final int NO_CHANNEL = -1;
 
-  private static final int EXAMPLE_COUNT = 10;
+  /** The number of examples that are kept of other findings than violations, and shown of any. */
+  public static final int EXAMPLE_COUNT = 10;
+
+  private static final int VIOLATION_EXAMPLE_COUNT = 1000;
   private static final Comparator<Example> EARLIEST_FIRST =
       Comparator.comparingLong(Example::timeMicros)
           .thenComparingInt(Example::device)
@@ -50,7 +53,11 @@ public final class Findings {
     TreeSet<Example> earliest =
         examples.computeIfAbsent(finding, unused -> new TreeSet<>(EARLIEST_FIRST));
     earliest.addAll(newExamples);
-    while (earliest.size() > EXAMPLE_COUNT) {
+    int limit =
+        finding.getCategory() == Finding.Category.VIOLATION
+            ? VIOLATION_EXAMPLE_COUNT
+            : EXAMPLE_COUNT;
+    while (earliest.size() > limit) {
       earliest.pollLast();
     }
   }
