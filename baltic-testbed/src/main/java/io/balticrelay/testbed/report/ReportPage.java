@@ -1,6 +1,7 @@
 package io.balticrelay.testbed.report;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.balticrelay.testbed.check.Findings;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -72,7 +73,9 @@ final class ReportPage {
         .path("examples")
         .forEachEntry(
             (kind, examples) ->
-                page.addRecords("First cases of " + kind, examples.valueStream().toList()));
+                page.addRecords(
+                    "First cases of " + kind,
+                    examples.valueStream().limit(Findings.EXAMPLE_COUNT).toList()));
   }
 
   private void addCatchUp() {

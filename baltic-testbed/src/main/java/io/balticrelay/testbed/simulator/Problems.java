@@ -21,7 +21,8 @@ public final class Problems {
       if (finding.getCategory() != Finding.Category.VIOLATION) {
         continue;
       }
-      for (Findings.Example example : result.findings().getExamples(finding)) {
+      for (Findings.Example example :
+          result.findings().getExamples(finding).stream().limit(Findings.EXAMPLE_COUNT).toList()) {
         boolean hasChannel = example.channel() != Findings.NO_CHANNEL;
         lines.add(
             String.format(
