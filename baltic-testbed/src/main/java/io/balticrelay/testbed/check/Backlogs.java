@@ -76,6 +76,11 @@ final class Backlogs {
         + streamUnfetchedPosts(session).mapToLong(messages::getSize).sum();
   }
 
+  /** Returns the missing bytes of a device's sessions that start at {@code startMicros}. */
+  long countReturnBytes(int device, long startMicros) {
+    return findSessions(device, startMicros).stream().mapToLong(this::countMissingBytes).sum();
+  }
+
   /** Returns when every message saved before the session had been delivered, or NEVER. */
   long findCompletionTime(Session session) {
     if (session.missingAtEnd().historyCount() > 0

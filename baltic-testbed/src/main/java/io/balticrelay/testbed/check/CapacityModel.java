@@ -8,20 +8,43 @@ import io.balticrelay.testbed.workload.Device;
 import io.balticrelay.testbed.workload.DeviceState;
 import io.balticrelay.testbed.workload.Interval;
 import io.balticrelay.testbed.workload.Micros;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** Whether the links could have carried what a session had to receive. */
 final class CapacityModel {
   /** Returns that start within this time of each other compete for the same uplinks. */
   private static final long COMPETITION_MICROS = 30 * Micros.SECOND;
 
+  /** The step by which the period of a load grows beyond a return's own time. */
+  private static final long PERIOD_STEP_MICROS = 5 * Micros.SECOND;
+
   /** A NAT with fewer mappings cannot hold enough sockets or probes to be punched. */
   private static final int MIN_PUNCHING_MAPPING_COUNT = 128;
+
+  /**
+   * A session's backlog, which is due at the end of {@code interval}.
+   *
+   * @param usableBytesPerSecond the rate at which its downlink can fetch it
+   */
+  private record Fetch(Interval interval, long byteCount, double usableBytesPerSecond) {
+    /** Returns the bytes that must arrive in {@code period} for it to meet its deadline. */
+    double computeRequiredBytes(Interval period) {
+      long outsideMicros =
+          interval.getLengthMicros() - Math.max(0, interval.intersect(period).getLengthMicros());
+      return outsideMicros == 0
+          ? byteCount
+          : Math.max(0, byteCount - usableBytesPerSecond * Micros.toSeconds(outsideMicros));
+    }
+  }
 
   private final MergedRecord run;
   private final Backlogs backlogs;
@@ -37,8 +60,7 @@ final class CapacityModel {
   Optional<Finding> findExemption(int device, Session session, HolderReachability reachability) {
     long start = session.interval().startMicros();
     long[] times = reachability.streamTimes().toArray();
-    long deviceBytes =
-        backlogs.findSessions(device, start).stream().mapToLong(backlogs::countMissingBytes).sum();
+    long deviceBytes = backlogs.countReturnBytes(device, start);
     double downlinkBytes =
         LongStream.of(times)
             .mapToDouble(time -> getLink(device, time).getDownBytesPerSecond())
@@ -57,7 +79,7 @@ final class CapacityModel {
     double seconds = times.length;
     double uplinkLoad =
         Math.max(
-            computeFollowerLoad(device, session.channel(), middle, competition, seconds),
+            computeFollowerLoad(device, session, middle, competition, seconds),
             computePublicLoad(device, session.channel(), middle, competition, seconds));
     return backlogs.countMissingBytes(session) > 0 && uplinkLoad > 1
         ? Optional.of(Finding.UPLINK_CAPACITY)
@@ -109,7 +131,11 @@ final class CapacityModel {
     IntToDoubleFunction getDemand =
         member ->
             getLiveBytesPerSecond(run.getTimeline(member).getState(timeMicros))
-                + computeBacklogDemand(member, competition, each -> true, seconds);
+                + findFetches(member, competition, each -> true, seconds, member == device).stream()
+                        .mapToLong(Fetch::byteCount)
+                        .sum()
+                    / seconds
+                    / Limits.USABLE_CAPACITY;
     SharedUplinks uplinks = new SharedUplinks(getDemand.applyAsDouble(device));
     for (Device other : run.workload.getDevices()) {
       if (availability.canReach(device, other.index(), timeMicros)) {
@@ -124,43 +150,97 @@ final class CapacityModel {
     return uplinks.getLoad();
   }
 
-  /** Returns the load that the returns to a channel put on its other reachable followers. */
+  /**
+   * Returns the load that the returns to a channel put on its other reachable followers. It is the
+   * highest load of any period around the session's own time, and counts only the bytes that no
+   * schedule can move out of that period.
+   */
   private double computeFollowerLoad(
-      int device, int channel, long timeMicros, Interval competition, double seconds) {
-    IntToDoubleFunction getDemand =
-        member -> {
-          double demand =
-              computeBacklogDemand(member, competition, each -> each == channel, seconds);
-          return demand == 0
-              ? 0
-              : demand + Limits.LIVE_TRAFFIC_FACTOR * run.getLiveBytesPerSecond(channel);
-        };
-    SharedUplinks uplinks = new SharedUplinks(getDemand.applyAsDouble(device));
+      int device, Session session, long timeMicros, Interval competition, double seconds) {
+    int channel = session.channel();
+    Map<Integer, List<Fetch>> fetches = new LinkedHashMap<>();
+    List<AccessLink> supply = new ArrayList<>();
     for (int other : run.getFollowers(channel)) {
-      if (availability.canReach(device, other, timeMicros)) {
-        double demand = getDemand.applyAsDouble(other);
-        uplinks.addDemand(demand);
-        if (demand == 0
-            && run.getTimeline(other).getState(timeMicros).channels().contains(channel)) {
-          uplinks.addSupply(getLink(other, timeMicros));
+      if (other == device || availability.canReach(device, other, timeMicros)) {
+        if (streamReturns(other, competition, each -> each == channel).findAny().isPresent()) {
+          fetches.put(
+              other,
+              findFetches(other, competition, each -> each == channel, seconds, other == device));
+        } else if (run.getTimeline(other).getState(timeMicros).channels().contains(channel)) {
+          supply.add(getLink(other, timeMicros));
         }
       }
     }
-    return uplinks.getLoad();
+    long startMicros = session.interval().startMicros();
+    long endMicros = startMicros + Micros.fromSeconds(seconds);
+    double load = 0;
+    for (long before = 0; before <= COMPETITION_MICROS; before += PERIOD_STEP_MICROS) {
+      for (long after = 0; after <= COMPETITION_MICROS; after += PERIOD_STEP_MICROS) {
+        Interval period = new Interval(startMicros - before, endMicros + after);
+        SharedUplinks uplinks =
+            new SharedUplinks(
+                computeChannelDemand(fetches.getOrDefault(device, List.of()), channel, period));
+        supply.forEach(uplinks::addSupply);
+        fetches.forEach(
+            (member, memberFetches) ->
+                uplinks.addChannelDemand(
+                    run.workload.getDevices().get(member),
+                    computeChannelDemand(memberFetches, channel, period)));
+        load = Math.max(load, uplinks.getLoad());
+      }
+    }
+    return load;
   }
 
-  /** Returns the capacity, in bytes per second, that finishes the returns in {@code seconds}. */
-  private double computeBacklogDemand(
-      int device, Interval starts, IntPredicate isChannelIncluded, double seconds) {
-    long backlogBytes =
-        run.getDevices().get(device).sessions().stream()
-            .filter(
-                session ->
-                    starts.contains(session.interval().startMicros())
-                        && isChannelIncluded.test(session.channel()))
-            .mapToLong(backlogs::countMissingBytes)
-            .sum();
-    return backlogBytes / seconds / Limits.USABLE_CAPACITY;
+  /** Returns the capacity, in bytes per second, that a member needs throughout {@code period}. */
+  private double computeChannelDemand(List<Fetch> fetches, int channel, Interval period) {
+    double byteCount =
+        fetches.stream().mapToDouble(fetch -> fetch.computeRequiredBytes(period)).sum();
+    return byteCount == 0
+        ? 0
+        : byteCount / Micros.toSeconds(period.getLengthMicros()) / Limits.USABLE_CAPACITY
+            + Limits.LIVE_TRAFFIC_FACTOR * run.getLiveBytesPerSecond(channel);
+  }
+
+  /**
+   * Returns the backlogs that a device must fetch within {@code seconds} of their starts. A return
+   * that its downlink exempts has no deadline, so it counts only if {@code isChecked}.
+   */
+  private List<Fetch> findFetches(
+      int device,
+      Interval starts,
+      IntPredicate isChannelIncluded,
+      double seconds,
+      boolean isChecked) {
+    List<Fetch> fetches = new ArrayList<>();
+    for (Session session : streamReturns(device, starts, isChannelIncluded).toList()) {
+      long startMicros = session.interval().startMicros();
+      DeviceState state = run.getTimeline(device).getState(startMicros);
+      double usableBytesPerSecond =
+          Limits.USABLE_CAPACITY
+              * (state.link().getDownBytesPerSecond()
+                  - Limits.LIVE_TRAFFIC_FACTOR * getLiveBytesPerSecond(state));
+      if (isChecked
+          || backlogs.countReturnBytes(device, startMicros) <= usableBytesPerSecond * seconds) {
+        fetches.add(
+            new Fetch(
+                new Interval(startMicros, startMicros + Micros.fromSeconds(seconds)),
+                backlogs.countMissingBytes(session),
+                Math.max(0, usableBytesPerSecond)));
+      }
+    }
+    return fetches;
+  }
+
+  /** Returns a device's sessions that begin with a backlog within {@code starts}. */
+  private Stream<Session> streamReturns(
+      int device, Interval starts, IntPredicate isChannelIncluded) {
+    return run.getDevices().get(device).sessions().stream()
+        .filter(
+            session ->
+                starts.contains(session.interval().startMicros())
+                    && isChannelIncluded.test(session.channel())
+                    && backlogs.countMissingBytes(session) > 0);
   }
 
   /**

@@ -22,6 +22,7 @@ final class DeadlineChecker {
   private final Backlogs backlogs;
   private final HolderAvailability availability;
   private final CapacityModel capacity;
+  private final PunchModel punches;
 
   DeadlineChecker(
       MergedRecord run,
@@ -32,6 +33,7 @@ final class DeadlineChecker {
     this.backlogs = backlogs;
     this.availability = availability;
     this.capacity = capacity;
+    punches = new PunchModel(run, backlogs);
   }
 
   void checkSession(int device, Session session) {
@@ -69,13 +71,17 @@ final class DeadlineChecker {
               ? Finding.NO_REACHABLE_HOLDER
               : Finding.PARTLY_REACHABLE_HOLDER;
     }
-    run.getFindings()
-        .add(
-            finding,
-            timeMicros,
-            device,
-            session.channel(),
-            backlogs.describeMissing(session, session.overdue(), startMicros, witness));
+    String detail = backlogs.describeMissing(session, session.overdue(), startMicros, witness);
+    Optional<String> cause =
+        finding == Finding.INCOMPLETE_AFTER_60_S
+            ? punches.describeMappingShortage(device, session)
+            : Optional.empty();
+    if (cause.isPresent()) {
+      detail += "; " + cause.get();
+      run.getFindings()
+          .add(Finding.BEYOND_NAT_MAPPINGS, timeMicros, device, session.channel(), cause.get());
+    }
+    run.getFindings().add(finding, timeMicros, device, session.channel(), detail);
   }
 
   /** Returns the most reachable message that missed a postponed deadline, up to that deadline. */

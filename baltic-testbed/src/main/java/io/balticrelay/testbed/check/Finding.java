@@ -64,7 +64,10 @@ public enum Finding {
   UNOPENED_ATTACHMENT(Category.CENSORED_SAMPLE),
 
   /** A node reported {@code caughtUp} over a second before its backlog was complete. */
-  PREMATURE_CAUGHT_UP(Category.STATISTIC);
+  PREMATURE_CAUGHT_UP(Category.STATISTIC),
+
+  /** The {@link #INCOMPLETE_AFTER_60_S} of a device whose NAT is too small for a certain punch. */
+  BEYOND_NAT_MAPPINGS(Category.STATISTIC);
 
   /** How a finding relates to the promises. */
   public enum Category {

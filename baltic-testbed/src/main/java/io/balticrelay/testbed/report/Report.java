@@ -37,7 +37,7 @@ public final class Report {
           "public_uplink_utilization");
   static final List<String> FINDING_GROUPS = List.of("violations", "exemptions");
 
-  /** The counts of the samples that the distributions lack, and of premature claims. */
+  /** The counts of the samples that the distributions lack, and the statistics. */
   static final List<String> COUNTS =
       List.of(
           "catch_up_unfinished_count",
@@ -47,7 +47,8 @@ public final class Report {
           "undelivered_live_message_count",
           "unsaved_attachment_count",
           "unopened_attachment_count",
-          "premature_caught_up_count");
+          "premature_caught_up_count",
+          "beyond_nat_mappings_count");
 
   private static final ObjectMapper MAPPER = new ObjectMapper();
 
