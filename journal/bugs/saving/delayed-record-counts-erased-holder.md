@@ -8,5 +8,6 @@
 
 A second tester showed the same with a hung sync (`record/hung_record_counts_erased_holder`). A record whose sync has taken over 1 s now needs its holders still linked.
 
-**That case stays open:** its script passed once and then failed. Probably a later acknowledgement refills the batch, while `heldBatches` keeps the earlier holders.
-Untried: test whether the batch still has each recorded holder, and call `saveIfHeld` again after releasing it.
+That fix passed its script once and then failed. I guessed that a later acknowledgement refilled the batch. The cause was a *relayed* acknowledgement, which no closed link
+withdraws. After a late sync each recorded holder now needs its own link, or has to acknowledge again; that completes the save without another sync, so that an author with a slow disk
+and one link still saves. `SlowRecordTest` failed before. A process that ends between the sync and that check reports the recorded holders.

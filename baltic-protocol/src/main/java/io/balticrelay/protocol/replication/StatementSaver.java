@@ -13,6 +13,7 @@ import io.balticrelay.protocol.retention.PolicyRecord;
 import io.balticrelay.protocol.retention.RetentionPolicy;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -43,6 +44,9 @@ public final class StatementSaver {
   private final Timer requestTimer;
   private final Map<ChannelPeer, Requests> requestsByPeer = new HashMap<>(0);
   private final Set<MemberId> holders = new LinkedHashSet<>(0);
+
+  /** The holders of the last complete round. */
+  private List<MemberId> earlierHolders = List.of();
 
   /** The time since which own statements have been unsaved, or -1. */
   private long startMillis = -1;
@@ -87,16 +91,33 @@ public final class StatementSaver {
     if (bytes == null) {
       return computeOwnHash() == 0;
     } else if (bytes.length != Long.BYTES * (1 + Publisher.HOLDER_COUNT)) {
-      isFirstPolicy = bytes.length == 1 && bytes[0] == FIRST_POLICY_MARK;
-      hasUnsavedPolicy = isFirstPolicy || (bytes.length == 1 && bytes[0] == APPLIED_POLICY_MARK);
+      if (bytes.length % Long.BYTES == 1) {
+        isFirstPolicy = bytes[0] == FIRST_POLICY_MARK;
+        hasUnsavedPolicy = isFirstPolicy || bytes[0] == APPLIED_POLICY_MARK;
+        readEarlierHolders(ByteBuffer.wrap(bytes, 1, bytes.length - 1));
+      }
       return false;
     }
     ByteBuffer record = ByteBuffer.wrap(bytes);
     long savedHash = record.getLong();
-    while (record.hasRemaining()) {
-      holders.add(new MemberId(record.getLong()));
-    }
+    readEarlierHolders(record);
+    holders.addAll(earlierHolders);
     return savedHash == computeOwnHash();
+  }
+
+  private void readEarlierHolders(ByteBuffer record) {
+    earlierHolders = new ArrayList<>();
+    while (record.hasRemaining()) {
+      earlierHolders.add(new MemberId(record.getLong()));
+    }
+  }
+
+  /** Stores {@code prefix}, followed by {@link #earlierHolders}. */
+  private void writeRecord(byte[] prefix) {
+    ByteBuffer record = ByteBuffer.allocate(prefix.length + Long.BYTES * earlierHolders.size());
+    record.put(prefix);
+    earlierHolders.forEach(member -> record.putLong(member.value()));
+    context.getPendingStateWrites().submitUpdate(channel.getId(), STATE_KEY, record.array());
   }
 
   /** A public key is no change: any later process signs the same one again. */
@@ -121,7 +142,7 @@ public final class StatementSaver {
   public void saveAppliedStatement() {
     byte policyMark = isFirstPolicy ? FIRST_POLICY_MARK : APPLIED_POLICY_MARK;
     byte mark = hasUnsavedPolicy ? policyMark : APPLIED_STATEMENT_MARK;
-    context.getPendingStateWrites().submitUpdate(channel.getId(), STATE_KEY, new byte[] {mark});
+    writeRecord(new byte[] {mark});
     startRound();
   }
 
@@ -251,7 +272,7 @@ public final class StatementSaver {
     StatusFrame status = peer.getStatus();
     return !hasUnsavedPolicy
         || (status != null
-            && !hasMissedHolders(status)
+            && !hasMissedHolders(peer, status)
             && peer.isHolder()
             && peer.isCaughtUp()
             && (status.messageCount() >= startMessageCount
@@ -259,13 +280,18 @@ public final class StatementSaver {
   }
 
   /**
-   * Returns whether nothing shows that this device or the peer of {@code status} has met a holder
-   * of the earlier policies: neither one of those policies, nor a message of another author.
+   * Returns whether nothing shows that this device or {@code peer} has met the holders of the
+   * channel's messages: neither such a message, nor an earlier policy, nor a holder of that policy.
    */
-  private boolean hasMissedHolders(StatusFrame status) {
-    return isFirstPolicy
-        && status.messageCount() <= channel.getFeedLength(context.getSelf())
-        && PolicyRecord.lacksNamedRecord(statements);
+  private boolean hasMissedHolders(ChannelPeer peer, StatusFrame status) {
+    if (isFirstPolicy) {
+      return status.messageCount() <= channel.getFeedLength(context.getSelf())
+          && PolicyRecord.lacksNamedRecord(statements);
+    }
+    return status.messageCount() == 0
+        && !earlierHolders.contains(peer.getId())
+        && Collections.disjoint(earlierHolders, holders)
+        && !earlierHolders.stream().allMatch(context.getOverlay()::isRevoked);
   }
 
   private void addHolder(MemberId holder) {
@@ -273,10 +299,8 @@ public final class StatementSaver {
     if (holders.size() == Publisher.HOLDER_COUNT) {
       startMillis = -1;
       hasUnsavedPolicy = false;
-      ByteBuffer record = ByteBuffer.allocate(Long.BYTES * (1 + Publisher.HOLDER_COUNT));
-      record.putLong(computeOwnHash());
-      holders.forEach(member -> record.putLong(member.value()));
-      context.getPendingStateWrites().submitUpdate(channel.getId(), STATE_KEY, record.array());
+      earlierHolders = new ArrayList<>(holders);
+      writeRecord(ByteBuffer.allocate(Long.BYTES).putLong(computeOwnHash()).array());
     }
   }
 

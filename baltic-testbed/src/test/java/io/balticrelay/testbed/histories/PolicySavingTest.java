@@ -101,6 +101,40 @@ class PolicySavingTest extends RetentionFixture {
     assertThat(awaitPolicySaved()).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void emptyLogNeedsAHolderOfTheEarlierPolicy(boolean isRestarted) {
+    String channel = "empty";
+    holders.forEach(Device::bringOnline);
+    getDevices(2, 4, 5, 6)
+        .forEach(each -> world.awaitResult(each.getNode().followChannel(channel)));
+    world.runFor(30_000);
+    applyPolicy(channel, RetentionPolicies.signPolicy(world.authority, channel, 1, 1));
+    assertThat(awaitLongCall(author.getNode().awaitChangesSaved(channel, TIMEOUT))).isTrue();
+    author.closeProcess();
+    holders.forEach(Device::closeProcess);
+    author.bringOnline();
+    getDevices(0, 1, 3).forEach(each -> world.awaitResult(each.getNode().followChannel(channel)));
+    world.runFor(60_000);
+
+    applyPolicy(
+        channel, RetentionPolicies.signPolicy(world.authority, channel, 30, 2, Map.of(1L, 1)));
+    if (isRestarted) {
+      author.closeProcess();
+      author.bringOnline();
+    }
+    world.runFor(60_000);
+    assertThat(awaitLongCall(author.getNode().awaitChangesSaved(channel, TIMEOUT))).isFalse();
+
+    holders.get(0).bringOnline();
+    world.runFor(30_000);
+    assertThat(awaitLongCall(author.getNode().awaitChangesSaved(channel, TIMEOUT))).isTrue();
+  }
+
+  private void applyPolicy(String channel, String policy) {
+    world.awaitResult(author.getNode().applyRetention(channel, policy));
+  }
+
   @Test
   void policyWithoutARecordIsExtendedInAnEmptyChannel() {
     String channel = "empty";
