@@ -62,6 +62,8 @@ Rejected:
 - Rounding each packet's due time to its own tick. Two tick sizes could then reorder one flow, which QUIC takes for
   loss. The queue is ordered by exact time, and only the timer is rounded.
 
+While the node pauses its reads, the firewall pauses too; [packet-cpu.md](packet-cpu.md) has the design.
+
 Known distortion: while a process gets no CPU time, its emulated downlink stands still, and the packets in the socket's
 buffer then arrive as one burst.
 

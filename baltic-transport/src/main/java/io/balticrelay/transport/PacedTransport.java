@@ -72,6 +72,7 @@ public abstract class PacedTransport implements Transport {
   private @Nullable Listener listener;
   private @Nullable InetSocketAddress incompatibleDialer;
   private long incompatibleDialMicros;
+  private long bulkRoundTripMicros;
   private boolean isSweepScheduled;
   private boolean isStopped;
 
@@ -185,6 +186,17 @@ public abstract class PacedTransport implements Transport {
   public final int takeInboundLossPercent() {
     int lossPercent = InboundLoss.takePercent(connections.getAll());
     return hasJustStalled(network.getTimeMicros()) ? 0 : lossPercent;
+  }
+
+  final void recordBulkRoundTrip(long micros) {
+    bulkRoundTripMicros = bulkRoundTripMicros == 0 ? micros : Math.min(bulkRoundTripMicros, micros);
+  }
+
+  /** Returns the shortest round trip to the sources of bulk data since the last call, or 0. */
+  public final long takeBulkRoundTripMicros() {
+    long micros = bulkRoundTripMicros;
+    bulkRoundTripMicros = 0;
+    return micros;
   }
 
   final boolean hasJustStalled(long nowMicros) {

@@ -1,5 +1,7 @@
 package io.balticrelay.testbed.firewall;
 
+import static io.balticrelay.testbed.firewall.LinkPacket.IP_AND_UDP_HEADER_BYTES;
+
 import io.balticrelay.testbed.firewall.PacketBundler.Route;
 import io.balticrelay.testbed.nat.AddressTranslator;
 import io.balticrelay.testbed.nat.Ipv4Addresses;
@@ -12,12 +14,11 @@ import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.socket.DatagramPacket;
+import io.netty.util.collection.IntObjectHashMap;
 import java.net.InetSocketAddress;
-import java.util.HashMap;
-import java.util.LinkedHashSet;
-import java.util.Map;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,11 +28,10 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings({"FutureReturnValueIgnored", "NullAway.Init"}) // The first handler initializes.
 final class DatagramTunnel {
-  private static final int IP_AND_UDP_HEADER_BYTES = 28;
-
   private final Firewall firewall;
-  private final Map<Integer, ChannelHandlerContext> socketsByPort = new HashMap<>();
-  private final Set<ChannelHandlerContext> socketsWithDeliveries = new LinkedHashSet<>();
+  private final IntObjectHashMap<SocketHandler> socketsByPort = new IntObjectHashMap<>();
+  private final List<SocketHandler> socketsWithDeliveries = new ArrayList<>();
+  private final ArrivalEstimator arrivals = new ArrivalEstimator();
   private volatile ChannelHandlerContext mainSocket;
   private AddressTranslator nat;
   private PacketBundler bundler;
@@ -39,6 +39,7 @@ final class DatagramTunnel {
   private int appliedRebindCount;
   private int externalHost;
   private boolean hasMappedPort;
+  private boolean isReadPaused;
 
   DatagramTunnel(Firewall firewall) {
     this.firewall = firewall;
@@ -69,7 +70,7 @@ final class DatagramTunnel {
             bundle -> context.write(bundle, context.voidPromise()));
     downlink =
         new Downlink(
-            context.executor(), firewall.downlink, this::deliverPacket, this::completeDeliveries);
+            context.executor(), firewall.downlink, this::leaveDownlink, this::completeDeliveries);
   }
 
   /** A cone NAT with one device preserves the port of its first mapping. */
@@ -181,12 +182,22 @@ final class DatagramTunnel {
     // A queued packet must not keep the socket's whole 64 KiB read buffer.
     ByteBuf copy = mainSocket.alloc().directBuffer(content.readableBytes()).writeBytes(content);
     DatagramPacket translated = new DatagramPacket(copy, new InetSocketAddress(localPort), sender);
+    List<LinkPacket> packets =
+        isBundle
+            ? PacketBundler.readPackets(translated)
+            : new ArrayList<>(
+                List.of(new LinkPacket(translated.retain(), 0, copy.readableBytes(), 0)));
+    long arrivalMicros = downlink.getNowMicros();
+    if (isBundle && PacketBundler.hasClock(copy)) {
+      arrivalMicros =
+          arrivals.estimateArrivalMicros(
+              datagram.sender().getAddress(), copy.readInt(), arrivalMicros);
+    }
+    translated.release();
     if (isOnLan) {
-      PacketBundler.splitBundle(translated, (packet, delayMicros) -> deliverPacket(packet, 0));
-    } else if (isBundle) {
-      PacketBundler.splitBundle(translated, this::crossDownlink);
+      packets.forEach(this::deliverPacket);
     } else {
-      crossDownlink(translated, 0);
+      crossDownlink(packets, arrivalMicros);
     }
   }
 
@@ -200,33 +211,53 @@ final class DatagramTunnel {
         : getNat().mapInbound(externalPort, sender, getNowMicros());
   }
 
-  private void crossDownlink(DatagramPacket packet, int senderDelayMicros) {
+  private void crossDownlink(List<LinkPacket> packets, long arrivalMicros) {
     AccessLink link = firewall.applyLink();
-    int ipBytes = IP_AND_UDP_HEADER_BYTES + packet.content().readableBytes();
-    long transitMicros = senderDelayMicros + (long) (link.delayMillis() * 1e3);
-    if (firewall.drawLoss()) {
-      packet.release();
-    } else if (transitMicros == 0 && link.downMbitPerSecond() == AccessLink.NO_CAP) {
-      deliverPacket(packet, ipBytes);
-    } else {
-      downlink.offerPacket(packet, ipBytes, transitMicros, link.getDownBytesPerSecond());
+    boolean isIdeal = link.delayMillis() == 0 && link.downMbitPerSecond() == AccessLink.NO_CAP;
+    List<LinkPacket> delayedPackets = new ArrayList<>(packets.size());
+    for (int index = 0; index < packets.size(); index++) {
+      LinkPacket packet = packets.get(index);
+      if (firewall.drawLoss()) {
+        packet.datagram.release();
+      } else if (isIdeal && packet.senderDelayMicros == 0) {
+        leaveDownlink(packet);
+      } else {
+        delayedPackets.add(packet);
+      }
     }
+    downlink.offerPackets(delayedPackets, arrivalMicros + (long) (link.delayMillis() * 1e3));
   }
 
-  private void deliverPacket(DatagramPacket packet, int downlinkBytes) {
-    firewall.receivedBytes.addAndGet(downlinkBytes);
-    ChannelHandlerContext socket = socketsByPort.get(packet.recipient().getPort());
+  private void leaveDownlink(LinkPacket packet) {
+    firewall.receivedBytes.addAndGet(packet.getIpBytes());
+    deliverPacket(packet);
+  }
+
+  private void deliverPacket(LinkPacket packet) {
+    SocketHandler socket = socketsByPort.get(packet.datagram.recipient().getPort());
     if (socket == null || firewall.isSuspended) {
-      packet.release();
-    } else {
-      socketsWithDeliveries.add(socket);
-      socket.fireChannelRead(packet);
+      packet.datagram.release();
+      return;
     }
+    if (!socket.hasDeliveries) {
+      socket.hasDeliveries = true;
+      socketsWithDeliveries.add(socket);
+    }
+    socket.socketContext.fireChannelRead(packet.selectContent());
   }
 
+  /** Ends the node's read, after which it may pause the main socket. */
   private void completeDeliveries() {
-    socketsWithDeliveries.forEach(ChannelHandlerContext::fireChannelReadComplete);
-    socketsWithDeliveries.clear();
+    while (!socketsWithDeliveries.isEmpty()) {
+      SocketHandler socket = socketsWithDeliveries.remove(socketsWithDeliveries.size() - 1);
+      socket.hasDeliveries = false;
+      socket.socketContext.fireChannelReadComplete();
+    }
+    if (!isReadPaused && !mainSocket.channel().config().isAutoRead()) {
+      isReadPaused = true;
+      arrivals.onReadsPaused(downlink.getNowMicros());
+      downlink.setPaused(true);
+    }
   }
 
   private static long getNowMicros() {
@@ -234,10 +265,13 @@ final class DatagramTunnel {
   }
 
   private final class SocketHandler extends ChannelDuplexHandler {
+    private ChannelHandlerContext socketContext;
     private int port;
+    private boolean hasDeliveries;
 
     @Override
     public void handlerAdded(ChannelHandlerContext context) {
+      socketContext = context;
       if (mainSocket == null) {
         attachMainSocket(context);
       }
@@ -251,7 +285,7 @@ final class DatagramTunnel {
 
     @Override
     public void handlerRemoved(ChannelHandlerContext context) {
-      socketsByPort.remove(port, context);
+      socketsByPort.remove(port, this);
       if (context.equals(mainSocket)) {
         downlink.clear();
       }
@@ -291,14 +325,25 @@ final class DatagramTunnel {
 
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
+      arrivals.onSocketRead();
       completeDeliveries();
+    }
+
+    /** The downlink's timer runs after the event loop has read the real socket. */
+    @Override
+    public void read(ChannelHandlerContext context) {
+      if (isReadPaused && context.equals(mainSocket)) {
+        isReadPaused = false;
+        downlink.setPaused(false);
+      }
+      context.read();
     }
 
     /** A write can precede {@link #channelActive}, which Netty defers. */
     private void registerPort(ChannelHandlerContext context) {
       if (port == 0) {
         port = ((InetSocketAddress) context.channel().localAddress()).getPort();
-        socketsByPort.putIfAbsent(port, context);
+        socketsByPort.putIfAbsent(port, this);
         externalHost = Ipv4Addresses.toInt(firewall.getExternalHost());
       }
     }

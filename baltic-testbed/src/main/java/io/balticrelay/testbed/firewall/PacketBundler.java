@@ -10,8 +10,9 @@ import java.util.function.Consumer;
 /**
  * The format between two firewalls: a marker, a {@link Route}, then packets, each after its delay
  * and its length. The delay is the packet's time on the sender's access link, which the receiver
- * waits for. A burst to one recipient shares datagrams as far as the real network's MTU allows. The
- * format counts as no bytes (journal/decisions/link-emulation.md).
+ * waits for. The low 32 bits of the sender's clock follow, which release 0.2.0 omits and ignores. A
+ * burst to one recipient shares datagrams as far as the real network's MTU allows. The format
+ * counts as no bytes (journal/decisions/link-emulation.md).
  */
 final class PacketBundler {
   /** No packet of the transport starts with this byte. */
@@ -19,12 +20,8 @@ final class PacketBundler {
 
   private static final int BUNDLE_HEADER_BYTES = 1 + Integer.BYTES + 2 * Short.BYTES;
   private static final int PACKET_HEADER_BYTES = Integer.BYTES + Short.BYTES;
+  private static final int CLOCK_BYTES = Integer.BYTES;
   private static final int MAX_DELAY_MICROS = 60_000_000;
-
-  /** Takes ownership of one packet of a bundle. */
-  interface PacketConsumer {
-    void acceptPacket(DatagramPacket packet, int delayMicros);
-  }
 
   /**
    * The addresses that the two nodes see.
@@ -50,7 +47,7 @@ final class PacketBundler {
   private final int maxBundleBytes;
   private final Consumer<DatagramPacket> sender;
   private Route route = Route.REAL;
-  private int bundleBytes = BUNDLE_HEADER_BYTES;
+  private int bundleBytes = BUNDLE_HEADER_BYTES + CLOCK_BYTES;
 
   PacketBundler(ByteBufAllocator allocator, int maxBundleBytes, Consumer<DatagramPacket> sender) {
     this.allocator = allocator;
@@ -88,8 +85,9 @@ final class PacketBundler {
       content.writeInt(pending.delayMicros()).writeShort(bytes.readableBytes()).writeBytes(bytes);
       bytes.release();
     }
+    content.writeInt((int) (System.nanoTime() / 1000));
     pendingPackets.clear();
-    bundleBytes = BUNDLE_HEADER_BYTES;
+    bundleBytes = BUNDLE_HEADER_BYTES + CLOCK_BYTES;
     sender.accept(bundle);
   }
 
@@ -99,12 +97,13 @@ final class PacketBundler {
   }
 
   static Route readRoute(ByteBuf bundle) {
-    ByteBuf header = bundle.slice().skipBytes(1);
-    return new Route(header.readInt(), header.readUnsignedShort(), header.readUnsignedShort());
+    long bits = bundle.getLong(bundle.readerIndex() + 1);
+    return new Route((int) (bits >> Integer.SIZE), (int) bits >>> Short.SIZE, (int) bits & 0xFFFF);
   }
 
-  /** Takes ownership of {@code bundle}, and drops a malformed remainder. */
-  static void splitBundle(DatagramPacket bundle, PacketConsumer consumer) {
+  /** Reads the packets of {@code bundle} up to a malformed one, and retains it for each. */
+  static List<LinkPacket> readPackets(DatagramPacket bundle) {
+    List<LinkPacket> packets = new ArrayList<>();
     ByteBuf content = bundle.content().skipBytes(BUNDLE_HEADER_BYTES);
     while (content.readableBytes() > PACKET_HEADER_BYTES) {
       int delayMicros = content.readInt();
@@ -112,8 +111,14 @@ final class PacketBundler {
       if (delayMicros < 0 || delayMicros > MAX_DELAY_MICROS || !content.isReadable(length)) {
         break;
       }
-      consumer.acceptPacket(bundle.replace(content.readRetainedSlice(length)), delayMicros);
+      packets.add(new LinkPacket(bundle.retain(), content.readerIndex(), length, delayMicros));
+      content.skipBytes(length);
     }
-    bundle.release();
+    return packets;
+  }
+
+  /** Tells whether the sender's clock follows the packets that have been read. */
+  static boolean hasClock(ByteBuf remainder) {
+    return remainder.readableBytes() == CLOCK_BYTES;
   }
 }

@@ -20,6 +20,7 @@ class DownlinkTest {
 
   private final EmbeddedChannel clock = new EmbeddedChannel();
   private final List<DatagramPacket> released = new ArrayList<>();
+  private final LinkQueue queue = new LinkQueue();
   private Downlink downlink;
 
   @BeforeEach
@@ -29,17 +30,16 @@ class DownlinkTest {
     clock.advanceTimeBy(
         Math.floorMod(-clock.eventLoop().ticker().nanoTime(), 1_000_000_000), TimeUnit.NANOSECONDS);
     downlink =
-        new Downlink(
-            clock.eventLoop(),
-            new LinkQueue(),
-            (packet, ipBytes) -> released.add(packet),
-            () -> {});
+        new Downlink(clock.eventLoop(), queue, packet -> released.add(packet.datagram), () -> {});
   }
 
   private DatagramPacket offerPacket(int senderPort, double bytesPerSecond, int transitMillis) {
     DatagramPacket packet =
         new DatagramPacket(Unpooled.EMPTY_BUFFER, null, new InetSocketAddress(senderPort));
-    downlink.offerPacket(packet, PACKET_BYTES, transitMillis * 1000L, bytesPerSecond);
+    queue.setBytesPerSecond(bytesPerSecond);
+    int length = PACKET_BYTES - LinkPacket.IP_AND_UDP_HEADER_BYTES;
+    downlink.offerPackets(
+        List.of(new LinkPacket(packet, 0, length, transitMillis * 1000)), downlink.getNowMicros());
     return packet;
   }
 
@@ -62,6 +62,22 @@ class DownlinkTest {
     assertThat(released).hasSize(101);
     advanceMillis(1000);
     assertThat(released).hasSize(101);
+  }
+
+  @Test
+  void keepsTheRateAndLosesNothingWhileTheNodePausesItsReads() {
+    for (int index = 0; index < 100; index++) {
+      offerPacket(1, ONE_PACKET_PER_MILLISECOND, 25);
+    }
+
+    downlink.setPaused(true);
+    advanceMillis(75);
+    assertThat(released).isEmpty();
+    downlink.setPaused(false);
+    advanceMillis(0);
+    assertThat(released).hasSizeBetween(48, 52);
+    advanceMillis(54);
+    assertThat(released).hasSize(100);
   }
 
   @Test

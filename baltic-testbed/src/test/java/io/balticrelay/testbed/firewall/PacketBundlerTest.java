@@ -12,8 +12,8 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class PacketBundlerTest {
-  /** The marker and two packets of 4 bytes. */
-  private static final int MAX_BUNDLE_BYTES = 8 + 21;
+  /** The marker, two packets of 4 bytes and the clock. */
+  private static final int MAX_BUNDLE_BYTES = 8 + 21 + Integer.BYTES;
 
   private final List<DatagramPacket> bundles = new ArrayList<>();
   private final PacketBundler bundler =
@@ -29,13 +29,13 @@ class PacketBundlerTest {
 
   private static List<String> describePackets(DatagramPacket bundle) {
     List<String> descriptions = new ArrayList<>();
-    PacketBundler.splitBundle(
-        bundle,
-        (packet, delayMicros) -> {
-          String text = packet.content().toString(StandardCharsets.UTF_8);
-          descriptions.add(text + " to " + packet.recipient().getPort() + " in " + delayMicros);
-          packet.release();
-        });
+    for (LinkPacket packet : PacketBundler.readPackets(bundle)) {
+      String text = packet.selectContent().content().toString(StandardCharsets.UTF_8);
+      int port = packet.datagram.recipient().getPort();
+      descriptions.add(text + " to " + port + " in " + packet.senderDelayMicros);
+      packet.datagram.release();
+    }
+    bundle.release();
     return descriptions;
   }
 
@@ -60,7 +60,7 @@ class PacketBundlerTest {
     addPacket("aaaa", 1, 10);
     addPacket("bbbb", 1, 20);
     bundler.sendBundle();
-    bundles.get(0).content().writerIndex(MAX_BUNDLE_BYTES - 1);
+    bundles.get(0).content().writerIndex(MAX_BUNDLE_BYTES - Integer.BYTES - 1);
 
     assertThat(describePackets(bundles.get(0))).containsExactly("aaaa to 1 in 10");
   }

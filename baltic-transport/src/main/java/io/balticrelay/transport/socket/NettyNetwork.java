@@ -52,6 +52,7 @@ final class NettyNetwork implements Network {
   final EventLoop eventLoop;
   final TlsSecurity security;
   final PacketCodec codec = new PacketCodec();
+  final ReadPacer readPacer = new ReadPacer();
 
   // The IP bytes of all sockets.
   long receivedBytes;
@@ -67,6 +68,7 @@ final class NettyNetwork implements Network {
   private final long originNanos = System.nanoTime();
   private final Set<Channel> channels = new LinkedHashSet<>();
   private final List<Channel> channelsToFlush = new ArrayList<>();
+  private final List<Channel> pausedChannels = new ArrayList<>();
   private final SourceAddressRouter router = new SourceAddressRouter();
   private UdpSocket mainSocket;
   LocalAddresses localAddresses;
@@ -261,6 +263,36 @@ final class NettyNetwork implements Network {
                 inboundSocketsByMember.remove(member);
               }
             });
+  }
+
+  /**
+   * Follows a read of bulk packets. The main socket pauses with any other, and all resume at once.
+   */
+  void paceReads(Channel channel) {
+    if (pausedChannels.isEmpty()) {
+      long pauseMicros =
+          readPacer.computePauseMicros(transport.takeBulkRoundTripMicros(), getTimeMicros());
+      if (pauseMicros == 0) {
+        return;
+      }
+      eventLoop.schedule(this::resumeReads, pauseMicros, TimeUnit.MICROSECONDS);
+      pauseReads(mainSocket.getChannel());
+    }
+    pauseReads(channel);
+  }
+
+  private void pauseReads(Channel channel) {
+    if (channel.config().isAutoRead()) {
+      channel.config().setAutoRead(false);
+      pausedChannels.add(channel);
+    }
+  }
+
+  private void resumeReads() {
+    for (Channel channel : pausedChannels) {
+      channel.config().setAutoRead(channel.isOpen());
+    }
+    pausedChannels.clear();
   }
 
   void requestFlush(Channel channel) {

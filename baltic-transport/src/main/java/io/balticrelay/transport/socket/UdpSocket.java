@@ -21,17 +21,10 @@ import org.slf4j.LoggerFactory;
 final class UdpSocket extends ChannelInboundHandlerAdapter implements Network.Socket {
   private static final Logger LOGGER = LoggerFactory.getLogger(UdpSocket.class);
 
-  private static final long READ_PAUSE_MICROS = 2000;
-  private static final int MIN_BATCH_PACKETS = 3;
-
-  /** A third of what the smallest default receive buffer holds. */
-  private static final int MAX_BATCH_PACKETS = 32;
-
   private final NettyNetwork network;
   private final @Nullable ChannelHandler packetHandler;
   private ChannelHandlerContext context;
-  private long batchStartMicros;
-  private int bulkPacketCount;
+  private boolean hasBulkPackets;
 
   UdpSocket(NettyNetwork network, @Nullable ChannelHandler packetHandler) {
     this.network = network;
@@ -62,29 +55,20 @@ final class UdpSocket extends ChannelInboundHandlerAdapter implements Network.So
     Packet packet = network.codec.decodePacket(datagram.content());
     datagram.release();
     if (packet != null) {
-      bulkPacketCount += packet.isBulk() ? 1 : 0;
+      if (packet.isBulk()) {
+        hasBulkPackets = true;
+        network.readPacer.recordBulkPacket();
+      }
       network.localAddresses.scopes.recordSource(datagram.sender().getAddress());
       network.transport.receivePacket(packet, this, datagram.sender());
     }
   }
 
-  /**
-   * Reads a download in batches. A bottleneck spaces its packets evenly, and a wake-up for each
-   * costs several times its processing. A simulated firewall has its own queue and batches.
-   */
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {
-    if (bulkPacketCount == 0 || packetHandler != null) {
-      return;
-    }
-    long nowMicros = network.getTimeMicros();
-    if (bulkPacketCount >= MIN_BATCH_PACKETS && bulkPacketCount < MAX_BATCH_PACKETS) {
-      getChannel().config().setAutoRead(false);
-      network.scheduleTask(READ_PAUSE_MICROS, () -> getChannel().config().setAutoRead(true));
-    }
-    if (bulkPacketCount >= MIN_BATCH_PACKETS || nowMicros - batchStartMicros > READ_PAUSE_MICROS) {
-      batchStartMicros = nowMicros;
-      bulkPacketCount = 0;
+    if (hasBulkPackets) {
+      hasBulkPackets = false;
+      network.paceReads(getChannel());
     }
   }
 
