@@ -52,6 +52,11 @@ public final class ProtocolNode {
     return membership;
   }
 
+  /** Returns whether the process has lately been short of CPU time. */
+  public boolean isCpuLimited() {
+    return membership.isCpuLimited();
+  }
+
   public Messaging getMessaging() {
     return messaging;
   }

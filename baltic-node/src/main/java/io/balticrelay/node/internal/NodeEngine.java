@@ -277,7 +277,8 @@ public final class NodeEngine implements PrivacyHost {
             servedOffsets,
             incompleteChannels,
             new UnreadableMessages(privateChannels),
-            scheduler::getWallTimeMillis);
+            scheduler,
+            protocol::isCpuLimited);
     contactResolver =
         new ContactResolver(
             configuredContacts, protocol.getMembership(), scheduler, threads.getDiskExecutor());

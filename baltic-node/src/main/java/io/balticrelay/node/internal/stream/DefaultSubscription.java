@@ -23,6 +23,7 @@ final class DefaultSubscription extends Subscription {
 
   private final MessageSource source;
   private final LimitedExecutor diskExecutor;
+  private final Consumer<LimitedExecutor.Task> readSubmitter;
   private final ApplicationFutures futures;
   private final Consumer<DefaultSubscription> onClosed;
 
@@ -56,6 +57,7 @@ final class DefaultSubscription extends Subscription {
       MessageSource source,
       Cursor cursor,
       LimitedExecutor diskExecutor,
+      Consumer<LimitedExecutor.Task> readSubmitter,
       ApplicationFutures futures,
       Consumer<DefaultSubscription> onClosed) {
     this.source = source;
@@ -63,6 +65,7 @@ final class DefaultSubscription extends Subscription {
     this.scanStart = cursor;
     this.scanEnd = cursor;
     this.diskExecutor = diskExecutor;
+    this.readSubmitter = readSubmitter;
     this.futures = futures;
     this.onClosed = onClosed;
   }
@@ -155,8 +158,13 @@ final class DefaultSubscription extends Subscription {
     shouldRead = true;
     if (!isTaskRunning && request != null && !request.future().isDone()) {
       isTaskRunning = true;
-      diskExecutor.submitTask(this::serveRequest);
+      readSubmitter.accept(this::serveRequest);
     }
+  }
+
+  /** Returns whether a read of the source is running or queued. */
+  synchronized boolean isReading() {
+    return isTaskRunning;
   }
 
   /**

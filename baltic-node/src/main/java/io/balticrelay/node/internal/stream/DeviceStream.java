@@ -21,15 +21,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.BitSet;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -115,6 +113,9 @@ public final class DeviceStream {
       }
       Batch batch = readMessages(cursor, state, selection, maxPayloadBytes);
       state.isAtStart &= batch.messages().isEmpty();
+      if (batch.remainder() != Remainder.AVAILABLE) {
+        streams.getScannedMessages().clear();
+      }
       return batch;
     } catch (PrunedOffsetException e) {
       return new Batch(List.of(), cursor, Remainder.AVAILABLE); // A floor has just moved.
@@ -172,10 +173,10 @@ public final class DeviceStream {
     return counts == null || !counts.isEmpty();
   }
 
-  /** Merges until no message is held, or until the channels have no more. */
-  void refreshHeldCounts() {
+  /** Merges until no message is held, the channels have no more, or a reader takes over. */
+  void refreshHeldCounts(BooleanSupplier hasActiveReader) {
     boolean isIdle = useLog((log, names) -> false);
-    while (!isIdle && mayHoldMessages()) {
+    while (!isIdle && mayHoldMessages() && !hasActiveReader.getAsBoolean()) {
       isIdle = useLog((log, names) -> log.extendOrder().isIdle());
     }
   }
@@ -225,7 +226,12 @@ public final class DeviceStream {
     }
     boolean hasSkipped =
         (cursor.offset() > 0 || cursor.prefixHash() != 0) && checkCursor(log, names, cursor);
-    return selectRecordsAfter(log, names, cursor.offset(), maxCount, hasSkipped);
+    streams.getScannedMessages().startRecording();
+    try {
+      return selectRecordsAfter(log, names, cursor.offset(), maxCount, hasSkipped);
+    } finally {
+      streams.getScannedMessages().stopRecording();
+    }
   }
 
   private Selection selectRecordsAfter(
@@ -305,8 +311,8 @@ public final class DeviceStream {
   private Batch readMessages(
       Cursor cursor, ReaderState state, Selection selection, int maxPayloadBytes) {
     List<IndexRecord> records = limitPayloadBytes(selection.records(), maxPayloadBytes);
-    BitSet unmarkedGaps = new BitSet();
-    StoredMessage[] storedMessages = readStoredMessages(records, selection.names(), unmarkedGaps);
+    RecordedMessageReader storedMessages =
+        new RecordedMessageReader(streams, messageFactory, records, selection.names());
     long prunedCount = cursor.getUnmarkedCount();
     List<Message> messages = new ArrayList<>();
     boolean hasSkipped = selection.hasSkipped();
@@ -315,7 +321,7 @@ public final class DeviceStream {
     Cursor end = cursor;
     for (int index = 0; index < records.size(); index++) {
       IndexRecord record = records.get(index);
-      StoredMessage stored = storedMessages[index];
+      StoredMessage stored = storedMessages.getMessage(index);
       String name = selection.names().get(record.channel());
       hasSkipped |= name == null;
       long offset = selection.after() + index + 1;
@@ -372,7 +378,8 @@ public final class DeviceStream {
               && stored != null
               && !state.includesBackfill
               && record.offset() > state.historyEnds.getOrDefault(record.channel(), 0L);
-      if ((unmarkedGaps.get(index) || isGapReported) && !(state.isAtStart && messages.isEmpty())) {
+      if ((storedMessages.followsUnmarkedGap(index) || isGapReported)
+          && !(state.isAtStart && messages.isEmpty())) {
         if (index > 0) {
           return new Batch(messages, end, Remainder.AVAILABLE);
         } else if (!cursor.isGapMarked()) {
@@ -468,57 +475,6 @@ public final class DeviceStream {
       }
     }
     return records;
-  }
-
-  /**
-   * Reads each range of consecutive offsets together. An unreadable message is null.
-   *
-   * @param unmarkedGaps receives the indexes for which {@link ChannelReader#followsUnmarkedGap}
-   *     holds
-   */
-  private StoredMessage[] readStoredMessages(
-      List<IndexRecord> records, Map<ChannelId, String> names, BitSet unmarkedGaps) {
-    Integer[] indexes = new Integer[records.size()];
-    Arrays.setAll(indexes, index -> index);
-    Arrays.sort(
-        indexes,
-        Comparator.comparing(
-            records::get,
-            Comparator.comparing(IndexRecord::channel).thenComparingLong(IndexRecord::offset)));
-    StoredMessage[] messages = new StoredMessage[records.size()];
-    for (int start = 0, end = 0; start < indexes.length; start = end) {
-      IndexRecord first = records.get(indexes[start]);
-      end++;
-      while (end < indexes.length
-          && !first.isGap()
-          && !records.get(indexes[end]).isGap()
-          && records.get(indexes[end]).channel().equals(first.channel())
-          && records.get(indexes[end]).offset() == first.offset() + end - start) {
-        end++;
-      }
-      String name = names.get(first.channel());
-      if (name != null && !first.isGap()) {
-        ChannelReader reader = streams.getReader(first.channel());
-        long afterOffset = Math.max(first.offset() - 1, reader.getFloorOffset());
-        long lastOffset = first.offset() - 1 + end - start;
-        while (afterOffset < lastOffset) {
-          List<StoredMessage> part =
-              reader.read(afterOffset, (int) (lastOffset - afterOffset), Integer.MAX_VALUE);
-          if (part.isEmpty() && !reader.isGap(afterOffset + 1)) {
-            break;
-          }
-          int position = start + (int) (afterOffset + 1 - first.offset());
-          unmarkedGaps.set(
-              indexes[position], !part.isEmpty() && reader.followsUnmarkedGap(part.get(0)));
-          messageFactory.recordServedMessages(name, part);
-          for (StoredMessage message : part) {
-            messages[indexes[position++]] = message;
-          }
-          afterOffset += Math.max(1, part.size());
-        }
-      }
-    }
-    return messages;
   }
 
   private synchronized <T> T useLog(LogAction<T> action) {

@@ -34,8 +34,14 @@ import org.slf4j.LoggerFactory;
  * <p>Not thread-safe. After an exception the memory may be ahead of the disk: open it again.
  */
 final class DeviceStreamLog {
-  private static final int STEP_MESSAGE_COUNT = 4_096;
+  private static final int STEP_MESSAGE_COUNT = 2_048;
   private static final int CHECKPOINT_INTERVAL_COUNT = 32_768;
+
+  /** A replay reads each message again, so the end of a backlog this large gets a checkpoint. */
+  private static final int MIN_BACKLOG_WORK_COUNT = 512;
+
+  /** Each append has a sync, so a checkpoint after this many adds little. */
+  private static final int CHECKPOINT_APPEND_COUNT = 256;
 
   private final DeviceStreamIndex index;
   private final StoreStreams streams;
@@ -53,6 +59,8 @@ final class DeviceStreamLog {
   private int skipSalt;
 
   private long checkpointWorkCount;
+  private int appendCount;
+  private boolean wasIdle;
   private int lastStreamHash;
 
   DeviceStreamLog(
@@ -217,7 +225,10 @@ final class DeviceStreamLog {
       }
     }
     appendEntries(step.entries());
-    writeCheckpointIfBehind(CHECKPOINT_INTERVAL_COUNT);
+    appendCount += step.entries().isEmpty() ? 0 : 1;
+    boolean isDue = step.isIdle() && (!wasIdle || appendCount >= CHECKPOINT_APPEND_COUNT);
+    wasIdle = step.isIdle();
+    writeCheckpointIfBehind(isDue ? MIN_BACKLOG_WORK_COUNT : CHECKPOINT_INTERVAL_COUNT);
     return step;
   }
 
@@ -281,6 +292,7 @@ final class DeviceStreamLog {
     compactor.compactSegments(merger.getScannedChannels());
     index.deleteSegmentsBefore(floor);
     checkpointWorkCount = getWorkCount();
+    appendCount = 0;
   }
 
   private long getWorkCount() {

@@ -34,7 +34,7 @@ public final class MessageFactory {
     this.isRevoked = isRevoked;
   }
 
-  /** Records consecutive {@code messages}, whose offsets and ids a reader may resume with. */
+  /** Records ascending {@code messages}, whose offsets and ids a reader may resume with. */
   void recordServedMessages(String channel, List<StoredMessage> messages) {
     servedOffsets.recordMessages(channel, messages);
   }

@@ -42,6 +42,9 @@ public final class ServedOffsets {
 
   private static final int CHUNK_OFFSET_COUNT = 16_384;
 
+  /** Entries within this distance share one write. */
+  private static final int MAX_OFFSET_DISTANCE = 256;
+
   private final Path directory;
   private final DiskStore store;
 
@@ -73,16 +76,24 @@ public final class ServedOffsets {
     return entries != null ? entries : channels.computeIfAbsent(channelName, ChannelEntries::new);
   }
 
-  /** Stores the entries of consecutive {@code messages}, before they are served. */
+  /** Stores the entries of {@code messages}, whose offsets ascend, before they are served. */
   void recordMessages(String channelName, List<StoredMessage> messages) {
-    if (messages.isEmpty()) {
-      return;
+    for (int start = 0, end = 0; start < messages.size(); start = end) {
+      end++;
+      while (end < messages.size()
+          && messages.get(end).offset() - messages.get(end - 1).offset() <= MAX_OFFSET_DISTANCE) {
+        end++;
+      }
+      long firstOffset = messages.get(start).offset();
+      int entryCount = (int) (messages.get(end - 1).offset() - firstOffset + 1);
+      ByteBuffer entries = ByteBuffer.allocate(entryCount * Long.BYTES);
+      for (StoredMessage message : messages.subList(start, end)) {
+        int position = (int) (message.offset() - firstOffset) * Long.BYTES;
+        entries.putInt(position, hashId(message.author(), message.postId()));
+        entries.putInt(position + Integer.BYTES, message.prefixHash());
+      }
+      getEntries(channelName).writeEntries(firstOffset, entries);
     }
-    ByteBuffer entries = ByteBuffer.allocate(messages.size() * Long.BYTES);
-    for (StoredMessage message : messages) {
-      entries.putInt(hashId(message.author(), message.postId())).putInt(message.prefixHash());
-    }
-    getEntries(channelName).writeEntries(messages.get(0).offset(), entries);
   }
 
   /**
@@ -270,23 +281,25 @@ public final class ServedOffsets {
 
     /**
      * Returns false if {@code target} has another entry for one of the offsets from {@code
-     * firstOffset}.
+     * firstOffset}. An entry of 0 leaves its offset unchanged.
      */
     private boolean tryWriteEntries(RandomAccessFile target, long firstOffset, ByteBuffer entries)
         throws IOException {
       ByteBuffer stored = readEntries(target, fileBytes, firstOffset, entries.capacity());
       boolean isChanged = false;
       for (int index = 0; index < entries.capacity(); index += Long.BYTES) {
-        if (stored.getLong(index) != entries.getLong(index)) {
+        long entry = entries.getLong(index);
+        if (entry != 0 && stored.getLong(index) != entry) {
           if (stored.getLong(index) != 0) {
             return false;
           }
+          stored.putLong(index, entry);
           isChanged = true;
         }
       }
       if (isChanged) {
         target.seek(firstOffset * Long.BYTES);
-        target.write(entries.array(), entries.arrayOffset(), entries.capacity());
+        target.write(stored.array(), stored.arrayOffset(), stored.capacity());
         fileBytes = Math.max(fileBytes, firstOffset * Long.BYTES + entries.capacity());
       }
       return true;

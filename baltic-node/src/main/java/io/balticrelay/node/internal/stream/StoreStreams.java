@@ -50,6 +50,7 @@ public final class StoreStreams implements ChannelStreams {
   /** The highest sequence number of each feed that a lookup has skipped as below a floor. */
   private final Map<FeedKey, Long> skippedSequences = new ConcurrentHashMap<>();
 
+  private final ScannedMessages scannedMessages = new ScannedMessages();
   private volatile Map<ChannelId, String> stepNames = Map.of();
 
   /**
@@ -88,6 +89,10 @@ public final class StoreStreams implements ChannelStreams {
       }
     }
     unopenedChannels = unopened;
+  }
+
+  ScannedMessages getScannedMessages() {
+    return scannedMessages;
   }
 
   Set<ChannelId> getStepChannels() {
@@ -204,6 +209,7 @@ public final class StoreStreams implements ChannelStreams {
       entries.add(
           StreamEntry.createGap(channel, afterOffset + 1, reader.getPrefixHash(afterOffset + 1)));
     }
+    scannedMessages.addMessages(channel, messages);
     Map<Long, List<ChannelReader.Repeat>> repeatsByOffset = reader.findRepeats(messages);
     Map<MemberId, Long> lastSequences = new HashMap<>();
     for (StoredMessage message : messages) {

@@ -2,12 +2,15 @@ package io.balticrelay.node.internal.stream;
 
 import io.balticrelay.node.BalticException;
 import io.balticrelay.node.Cursor;
+import io.balticrelay.node.Message;
 import io.balticrelay.node.MessageId;
 import io.balticrelay.node.internal.execution.ApplicationFutures;
 import io.balticrelay.node.internal.execution.DiskReads;
+import io.balticrelay.node.internal.execution.EventLoopScheduler;
 import io.balticrelay.node.internal.execution.ProtocolCalls;
 import io.balticrelay.node.internal.state.FollowedChannels;
 import io.balticrelay.node.internal.state.IncompleteChannels;
+import io.balticrelay.protocol.channel.FetchPriority;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.port.StoreException;
@@ -19,6 +22,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -40,6 +44,7 @@ public final class Subscriptions {
   private final AtomicBoolean isMergeScheduled = new AtomicBoolean();
   private final IncompleteChannels incompleteChannels;
   private final LongSupplier wallClock;
+  private final ReadThrottle.Environment throttleEnvironment;
   private final UnreadableMessages unreadableMessages;
   private volatile boolean isClosed;
 
@@ -53,10 +58,14 @@ public final class Subscriptions {
       ServedOffsets servedOffsets,
       IncompleteChannels incompleteChannels,
       UnreadableMessages unreadableMessages,
-      LongSupplier wallClock) {
+      EventLoopScheduler scheduler,
+      BooleanSupplier isCpuLimited) {
     this.unreadableMessages = unreadableMessages;
     this.incompleteChannels = incompleteChannels;
-    this.wallClock = wallClock;
+    wallClock = scheduler::getWallTimeMillis;
+    throttleEnvironment =
+        new ReadThrottle.Environment(
+            diskReads.getExecutor(), scheduler, scheduler, this::isCatchingUp, isCpuLimited);
     this.servedOffsets = servedOffsets;
     this.store = store;
     this.diskReads = diskReads;
@@ -70,6 +79,26 @@ public final class Subscriptions {
     checkOffset(cursor.offset());
     StreamStart start = createStreamStart(() -> followedChannels.getNames().keySet());
     return openSubscription(null, deviceStream.createSource(start), start, cursor);
+  }
+
+  private boolean isCatchingUp() {
+    for (Map.Entry<ChannelId, String> channel : followedChannels.getNames().entrySet()) {
+      if (!incompleteChannels.isCaughtUp(channel.getKey())
+          && followedChannels.getPriority(channel.getValue()) != FetchPriority.PAUSED) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns whether more messages follow {@code batch}, which ends with one of this process. */
+  private boolean hasNewBacklog(MessageSource.Batch batch) {
+    if (batch.remainder() != MessageSource.Remainder.AVAILABLE || batch.messages().isEmpty()) {
+      return false;
+    }
+    Message last = batch.messages().get(batch.messages().size() - 1);
+    ChannelReader reader = store.getReader(ChannelId.fromName(last.channel()));
+    return last.offset() > reader.getInitialMessageCount();
   }
 
   private StreamStart createStreamStart(Supplier<Set<ChannelId>> channels) {
@@ -180,6 +209,7 @@ public final class Subscriptions {
         channel == null
             ? deviceSubscriptions
             : byChannel.computeIfAbsent(channel, key -> ConcurrentHashMap.newKeySet());
+    ReadThrottle throttle = channel == null ? new ReadThrottle(throttleEnvironment) : null;
     DefaultSubscription subscription =
         new DefaultSubscription(
             new MessageSource() {
@@ -190,6 +220,9 @@ public final class Subscriptions {
                     Subscriptions.this.readBatch(
                         channel, source, cursor, maxCount, maxPayloadBytes, includesBackfill);
                 streamStart.endRead(batch);
+                if (throttle != null) {
+                  throttle.onRead(hasNewBacklog(batch));
+                }
                 return batch;
               }
 
@@ -204,6 +237,7 @@ public final class Subscriptions {
             },
             start,
             diskReads.getExecutor(),
+            throttle == null ? diskReads.getExecutor()::submitTask : throttle::submitRead,
             futures,
             subscriptions::remove);
     subscriptions.add(subscription);
@@ -254,12 +288,19 @@ public final class Subscriptions {
 
   /** Updates the counts of held messages in the background, if they may be stale. */
   public void refreshHeldCounts() {
-    if (deviceStream.mayHoldMessages() && isMergeScheduled.compareAndSet(false, true)) {
+    if (deviceStream.mayHoldMessages()
+        && !hasActiveDeviceReader()
+        && isMergeScheduled.compareAndSet(false, true)) {
       CompletableFuture<?> unused =
           diskReads
-              .submitTask(deviceStream::refreshHeldCounts)
+              .submitTask(() -> deviceStream.refreshHeldCounts(this::hasActiveDeviceReader))
               .whenComplete((result, failure) -> isMergeScheduled.set(false));
     }
+  }
+
+  /** Such a reader extends the order itself, at its own rate. */
+  private boolean hasActiveDeviceReader() {
+    return deviceSubscriptions.stream().anyMatch(DefaultSubscription::isReading);
   }
 
   public void terminateChannel(ChannelId channel, BalticException reason) {

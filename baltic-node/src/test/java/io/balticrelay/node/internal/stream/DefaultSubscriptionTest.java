@@ -17,11 +17,13 @@ import org.junit.jupiter.api.Test;
 
 class DefaultSubscriptionTest {
   private final Queue<Runnable> tasks = new ArrayDeque<>();
+  private final LimitedExecutor executor = new LimitedExecutor(tasks::add, 1);
   private final DefaultSubscription subscription =
       new DefaultSubscription(
           this::readOneMessage,
           Cursor.START,
-          new LimitedExecutor(tasks::add, 1),
+          executor,
+          executor::submitTask,
           new ApplicationFutures(null, tasks::add),
           closed -> {});
   private long lastOffset = 1;

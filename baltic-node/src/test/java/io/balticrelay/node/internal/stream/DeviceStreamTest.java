@@ -32,6 +32,7 @@ import io.balticrelay.protocol.channel.Statement;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.DeviceClass;
 import io.balticrelay.protocol.identity.MemberId;
+import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.schema.ReplicationSchema;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -127,6 +128,25 @@ class DeviceStreamTest {
         .isEqualTo(LongStream.rangeClosed(1, messageCount).toArray());
     assertThat(readAll(startNode(), messages.get(6).cursor()))
         .isEqualTo(messages.subList(7, messageCount));
+  }
+
+  @Test
+  void leavesNoBacklogToReplayAfterACrash() throws Exception {
+    for (int first = 5; first < 645; first += 64) {
+      author.signMessages("jobs", LongStream.range(first, first + 64L).toArray());
+    }
+    author.storeMessages("chat", "jobs");
+    BalticNode node = startNode();
+    int messageCount = readAll(node, Cursor.START).size();
+    node.abort();
+
+    Path directory = dataDirectory.resolve("store/device-stream");
+    WireReader checkpoint =
+        new DeviceStreamIndex(directory, new DeviceStreamFiles()).readCheckpoint();
+
+    assertThat(checkpoint).isNotNull();
+    assertThat(List.of(checkpoint.readVarint(), checkpoint.readVarint()))
+        .containsExactly(0L, (long) messageCount);
   }
 
   @Test
