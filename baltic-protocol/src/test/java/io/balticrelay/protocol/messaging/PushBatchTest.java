@@ -110,6 +110,15 @@ class PushBatchTest {
     }
   }
 
+  @Test
+  void deviceOnAnOverloadedCoreSyncsPushesTogether() {
+    phone.loadDelayMillis = 1_500;
+
+    assertThat(countSyncs(phone)).isEqualTo(1);
+    fleet.advanceTime(1_000);
+    assertThat(phone.store.syncCount).isEqualTo(2);
+  }
+
   /** Posts every 10 ms, and returns the number of syncs that this causes on {@code device}. */
   private int countSyncs(FakeDevice device) {
     device.store.syncCount = 0;
