@@ -16,7 +16,6 @@ import io.balticrelay.protocol.wire.WireWriter;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.net.InetSocketAddress;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Collections;
@@ -138,11 +137,11 @@ class LaterReleaseTest {
       }
     }
     extendedLanes.add(frame.getLane());
-    ByteBuffer bytes = ByteBuffer.wrap(WireWriter.encodeValue(frame::writeTo));
+    byte[] bytes = WireWriter.encodeValue(frame::writeTo);
     WireReader reader = new WireReader(bytes);
     byte[] channel = reader.readBytes(frame instanceof ChannelFrame ? Long.BYTES : 0);
     byte[] fields = reader.readBytes(reader.readCount(Frame.MAX_BYTES));
-    byte[] ranges = reader.readBytes(bytes.remaining());
+    byte[] ranges = reader.readBytes(bytes.length - reader.getPosition());
     return new RawFrame(
         frame.getType(),
         frame.getLane(),

@@ -68,9 +68,8 @@ public final class FrameCodec {
 
   /** Appends {@link #getEncodedSize} bytes to {@code target}. */
   public static void encodeFrame(Frame frame, ByteBuffer target) {
-    WireWriter writer = WireWriter.wrap(target);
-    writer.writeByte(frame.getType());
-    frame.writeTo(writer);
+    target.put((byte) frame.getType());
+    WireWriter.appendValue(target, frame::writeTo);
   }
 
   /**

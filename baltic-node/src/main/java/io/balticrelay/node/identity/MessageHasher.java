@@ -7,8 +7,6 @@ import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
-import java.nio.Buffer;
-import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,7 +25,7 @@ final class MessageHasher {
   private final MessageDigest digest = Crypto.getProvider().createSha256();
 
   /** A message's whole input, since each update of the digest is a native call. */
-  private ByteBuffer input = ByteBuffer.allocate(0);
+  private byte[] input = new byte[0];
 
   private MessageHasher() {}
 
@@ -47,23 +45,22 @@ final class MessageHasher {
   private Hash hashMessage(
       ChannelId channel, MemberId author, long sequence, Hash previousHash, Post post) {
     int maxBytes = HEADER_BYTES + post.getHeaderBytes() + post.payload().remaining();
-    if (input.capacity() < maxBytes) {
-      input = ByteBuffer.allocate(2 * maxBytes);
+    if (input.length < maxBytes) {
+      input = new byte[2 * maxBytes];
     }
-    ((Buffer) input).clear();
-    WireWriter writer = WireWriter.wrap(input);
+    WireWriter writer = new WireWriter(input, 0);
     previousHash.writeTo(writer);
     MessageHeader header = post.header();
     long version = header == null ? 0 : MessageHeader.VERSION;
-    input.putLong(channel.value()).putLong(author.value());
-    input.putLong((version << (Long.SIZE - Byte.SIZE)) | sequence).putLong(post.id());
+    writer.writeLong(channel.value());
+    writer.writeLong(author.value());
+    writer.writeLong((version << (Long.SIZE - Byte.SIZE)) | sequence);
+    writer.writeLong(post.id());
     if (header != null) {
       header.writeTo(writer);
     }
     writer.writeBytes(post.payload());
-    digest.update(input.array(), 0, input.position());
-    System.arraycopy(digest.digest(), 0, input.array(), 0, Hash.BYTES);
-    ((Buffer) input).clear();
-    return Hash.readFrom(new WireReader(input));
+    digest.update(input, 0, writer.getPosition());
+    return Hash.readFrom(new WireReader(digest.digest()));
   }
 }

@@ -56,9 +56,8 @@ public final class StoredValue {
 
   /** Calls {@code decoder} until it has read the whole stored value. */
   public void readEntries(Consumer<WireReader> decoder) {
-    ByteBuffer buffer = ByteBuffer.wrap(storedBytes);
-    WireReader reader = new WireReader(buffer);
-    while (buffer.hasRemaining()) {
+    WireReader reader = new WireReader(storedBytes);
+    while (reader.hasRemaining()) {
       decoder.accept(reader);
     }
   }

@@ -5,6 +5,7 @@ import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,10 +31,15 @@ final class HeaderCodec {
   private static final int HAS_EXTENSION = 8;
   private static final int FLAG_BIT_COUNT = 4;
 
-  /** The latest dependency on each channel, by the channel's index. */
-  private final List<Dependency> latestDependencies = new ArrayList<>();
+  /** The number of channels among which a search is faster than a map. */
+  private static final int MAX_SEARCHED_COUNT = 8;
 
-  /** Created for the second channel, since most ranges and single headers name at most one. */
+  /** The latest dependency on each of {@link #channelCount} channels, by the channel's index. */
+  private Dependency[] latestDependencies = new Dependency[2];
+
+  private int channelCount;
+
+  /** The indexes from {@link #MAX_SEARCHED_COUNT}. */
   private @Nullable Map<ChannelId, Integer> channelIndexes;
 
   private long timestampMillis;
@@ -45,13 +51,16 @@ final class HeaderCodec {
       writer.writeVarint(0);
       return;
     }
+    ByteString extension = header.extension();
+    List<Dependency> dependencies = header.dependencies();
+    int dependencyCount = dependencies.size();
     long clockChange = header.clock() - header.timestampMillis() - clockOffset;
     writer.writeVarint(
         HAS_HEADER
             | (clockChange == 0 ? 0 : HAS_CLOCK_CHANGE)
             | (header.keyEpoch() == keyEpoch ? 0 : HAS_KEY_EPOCH_CHANGE)
-            | (header.extension().isEmpty() ? 0 : HAS_EXTENSION)
-            | (header.dependencies().size() << FLAG_BIT_COUNT));
+            | (extension.isEmpty() ? 0 : HAS_EXTENSION)
+            | (dependencyCount << FLAG_BIT_COUNT));
     writer.writeSignedVarint(header.timestampMillis() - timestampMillis);
     if (clockChange != 0) {
       writer.writeSignedVarint(clockChange);
@@ -59,14 +68,13 @@ final class HeaderCodec {
     if (header.keyEpoch() != keyEpoch) {
       writer.writeVarint(header.keyEpoch());
     }
-    if (!header.extension().isEmpty()) {
-      writer.writeBuffer(header.extension().asReadOnlyByteBuffer());
+    if (!extension.isEmpty()) {
+      writer.writeByteString(extension);
     }
     timestampMillis = header.timestampMillis();
     clockOffset += clockChange;
     keyEpoch = header.keyEpoch();
-    List<Dependency> dependencies = header.dependencies();
-    for (int index = 0; index < dependencies.size(); index++) {
+    for (int index = 0; index < dependencyCount; index++) {
       writeDependency(dependencies.get(index), writer);
     }
   }
@@ -75,26 +83,36 @@ final class HeaderCodec {
     int index = assignChannelIndex(dependency.channel());
     writer.writeVarint(index);
     long previousSequence = 0;
-    if (index == latestDependencies.size()) {
+    if (index == channelCount) {
       dependency.channel().writeTo(writer);
-      latestDependencies.add(dependency);
     } else {
-      previousSequence = latestDependencies.set(index, dependency).sequence();
+      previousSequence = latestDependencies[index].sequence();
     }
+    setLatestDependency(index, dependency);
     writer.writeSignedVarint(dependency.sequence() - previousSequence);
     writer.writeInt(dependency.tag());
   }
 
   /** Returns the index of {@code channel}, which is the next one if the channel is new. */
   private int assignChannelIndex(ChannelId channel) {
-    if (latestDependencies.isEmpty() || latestDependencies.get(0).channel().equals(channel)) {
-      return 0;
+    for (int index = 0; index < MAX_SEARCHED_COUNT; index++) {
+      if (index == channelCount || latestDependencies[index].channel().value() == channel.value()) {
+        return index;
+      }
     }
     if (channelIndexes == null) {
       channelIndexes = new HashMap<>();
     }
-    Integer index = channelIndexes.putIfAbsent(channel, latestDependencies.size());
-    return index == null ? latestDependencies.size() : index;
+    Integer index = channelIndexes.putIfAbsent(channel, channelCount);
+    return index == null ? channelCount : index;
+  }
+
+  private void setLatestDependency(int index, Dependency dependency) {
+    if (index == latestDependencies.length) {
+      latestDependencies = Arrays.copyOf(latestDependencies, 4 * index);
+    }
+    latestDependencies[index] = dependency;
+    channelCount += index == channelCount ? 1 : 0;
   }
 
   @Nullable MessageHeader readHeader(WireReader reader) {
@@ -114,23 +132,39 @@ final class HeaderCodec {
         (flags & HAS_EXTENSION) == 0
             ? ByteString.EMPTY
             : ByteString.copyFrom(reader.readBuffer(MessageHeader.MAX_EXTENSION_BYTES));
-    int dependencyCount = flags >>> FLAG_BIT_COUNT;
-    List<Dependency> dependencies = dependencyCount == 0 ? List.of() : new ArrayList<>(1);
-    for (int index = 0; index < dependencyCount; index++) {
-      dependencies.add(readDependency(reader));
-    }
+    List<Dependency> dependencies = readDependencies(reader, flags >>> FLAG_BIT_COUNT);
     return new MessageHeader(timestampMillis, clock, dependencies, keyEpoch, extension);
   }
 
-  private Dependency readDependency(WireReader reader) {
-    int index = reader.readCount(latestDependencies.size());
-    if (index == latestDependencies.size()) {
-      latestDependencies.add(new Dependency(ChannelId.readFrom(reader), 0, 0));
+  /** A list of up to two elements is a single object. */
+  private List<Dependency> readDependencies(WireReader reader, int count) {
+    if (count == 0) {
+      return List.of();
+    } else if (count == 1) {
+      return List.of(readDependency(reader));
+    } else if (count == 2) {
+      return List.of(readDependency(reader), readDependency(reader));
     }
-    Dependency previous = latestDependencies.get(index);
-    long sequence = requireInRange("sequence", previous.sequence() + reader.readSignedVarint());
-    Dependency dependency = new Dependency(previous.channel(), sequence, reader.readInt());
-    latestDependencies.set(index, dependency);
+    List<Dependency> dependencies = new ArrayList<>(count);
+    for (int index = 0; index < count; index++) {
+      dependencies.add(readDependency(reader));
+    }
+    return dependencies;
+  }
+
+  private Dependency readDependency(WireReader reader) {
+    int index = reader.readCount(channelCount);
+    Dependency previous = index == channelCount ? null : latestDependencies[index];
+    ChannelId channel = previous == null ? ChannelId.readFrom(reader) : previous.channel();
+    long sequence =
+        requireInRange(
+            "sequence", (previous == null ? 0 : previous.sequence()) + reader.readSignedVarint());
+    int tag = reader.readInt();
+    if (previous != null && previous.sequence() == sequence && previous.tag() == tag) {
+      return previous;
+    }
+    Dependency dependency = new Dependency(channel, sequence, tag, 0, 0);
+    setLatestDependency(index, dependency);
     return dependency;
   }
 

@@ -18,7 +18,6 @@ import io.balticrelay.protocol.retention.FloorNegotiator;
 import io.balticrelay.protocol.wire.MalformedDataException;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -83,10 +82,9 @@ final class BacklogEvidence {
         channel.getContext().getStore().getChannelState(channel.getId()).readValue(STATE_KEY);
     try {
       if (value != null) {
-        ByteBuffer buffer = ByteBuffer.wrap(value);
-        WireReader reader = new WireReader(buffer);
+        WireReader reader = new WireReader(value);
         reader.readList(MAX_POSITION_COUNT, FeedPosition::readFrom).forEach(this::insertPosition);
-        while (buffer.hasRemaining()) {
+        while (reader.hasRemaining()) {
           witnesses.readEntry(reader);
         }
       }

@@ -114,7 +114,7 @@ final class DependencyEvidence {
   private void readDependencies(String stateKey, BiConsumer<MemberId, Dependency> output) {
     byte[] value = state.readValue(stateKey);
     ByteBuffer buffer = ByteBuffer.wrap(value == null ? new byte[0] : value);
-    for (WireReader reader = new WireReader(buffer); buffer.hasRemaining(); ) {
+    for (WireReader reader = new WireReader(buffer); reader.hasRemaining(); ) {
       output.accept(
           MemberId.readFrom(reader),
           Dependency.readFrom(reader).withTimestamp(reader.readVarint()));

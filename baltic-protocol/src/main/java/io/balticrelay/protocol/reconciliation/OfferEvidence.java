@@ -71,7 +71,7 @@ final class OfferEvidence {
     byte[] value = state.readValue(STATE_KEY);
     ByteBuffer buffer = ByteBuffer.wrap(value == null ? new byte[0] : value);
     try {
-      for (WireReader reader = new WireReader(buffer); buffer.hasRemaining(); ) {
+      for (WireReader reader = new WireReader(buffer); reader.hasRemaining(); ) {
         remainingTickCount = reader.readCount(EXPIRY_TICK_COUNT);
         retainedHeadsBySource.put(
             MemberId.readFrom(reader),

@@ -48,7 +48,7 @@ public record StoreUpgrade(long timeMillis, List<ChannelId> followedChannels) {
     WireReader reader = new WireReader(buffer);
     long timeMillis = reader.readLong();
     List<ChannelId> channels = new ArrayList<>();
-    while (buffer.hasRemaining()) {
+    while (reader.hasRemaining()) {
       channels.add(ChannelId.readFrom(reader));
     }
     return new StoreUpgrade(timeMillis, channels);

@@ -10,6 +10,7 @@ import java.net.UnknownHostException;
 import java.nio.Buffer;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -21,33 +22,58 @@ import org.jspecify.annotations.Nullable;
 public final class WireReader {
   private static final int MAX_PORT = 65_535;
 
-  private final ByteBuffer source;
+  // Without the second compiler, each read from a ByteBuffer takes several calls.
+  private final byte[] bytes;
+  private final int limit;
+  private int position;
 
-  /** Reads from {@code source} and advances its position. */
+  /** Wraps {@link #bytes}, from the first call of {@link #createView}. */
+  private @Nullable ByteBuffer viewSource;
+
+  /**
+   * Reads the remaining bytes of {@code source}, whose position is unchanged. They are copied if it
+   * has no accessible array.
+   */
   public WireReader(ByteBuffer source) {
-    this.source = source;
+    if (source.hasArray()) {
+      bytes = source.array();
+      position = source.arrayOffset() + source.position();
+    } else {
+      bytes = new byte[source.remaining()];
+      source.duplicate().get(bytes);
+    }
+    limit = position + source.remaining();
+  }
+
+  public WireReader(byte[] bytes) {
+    this.bytes = bytes;
+    limit = bytes.length;
   }
 
   /** Decodes all remaining bytes of {@code source} as one value. */
   public static <T> T decodeValue(ByteBuffer source, Function<WireReader, T> decoder) {
-    T value = decoder.apply(new WireReader(source));
-    if (source.hasRemaining()) {
-      throw new MalformedDataException(source.remaining() + " unexpected trailing bytes");
+    return new WireReader(source).readLastValue(decoder);
+  }
+
+  private <T> T readLastValue(Function<WireReader, T> decoder) {
+    T value = decoder.apply(this);
+    if (hasRemaining()) {
+      throw new MalformedDataException((limit - position) + " unexpected trailing bytes");
     }
     return value;
   }
 
   /** Decodes a protobuf field that {@link WireWriter#encodeField} has encoded. */
   public static <T> T decodeField(ByteString field, Function<WireReader, T> decoder) {
-    return decodeValue(field.asReadOnlyByteBuffer(), decoder);
+    return new WireReader(field.toByteArray()).readLastValue(decoder);
   }
 
   /** Decodes a protobuf field that {@link WireWriter#encodePacked} has encoded. */
   public static <T> List<T> decodePacked(
       ByteString field, int maxSize, Function<WireReader, T> decoder) {
-    WireReader reader = new WireReader(field.asReadOnlyByteBuffer());
+    WireReader reader = new WireReader(field.toByteArray());
     List<T> items = new ArrayList<>();
-    while (reader.source.hasRemaining()) {
+    while (reader.hasRemaining()) {
       requireCount("the size of a list", items.size() + 1L, maxSize);
       items.add(decoder.apply(reader));
     }
@@ -88,8 +114,9 @@ public final class WireReader {
 
   /** Reads a length-prefixed protobuf message. Fields that the schema lacks are ignored. */
   public <T> T readProto(Parser<T> parser) {
+    int length = readCount(Integer.MAX_VALUE);
     try {
-      return parser.parseFrom(readBuffer(Integer.MAX_VALUE));
+      return parser.parseFrom(bytes, skipBytes(length), length);
     } catch (InvalidProtocolBufferException e) {
       throw new MalformedDataException("invalid protobuf message: " + e);
     }
@@ -108,22 +135,27 @@ public final class WireReader {
   }
 
   public boolean hasRemaining() {
-    return source.hasRemaining();
+    return position < limit;
   }
 
+  /** Returns a value for {@link #getBytesSince}. */
   public int getPosition() {
-    return source.position();
+    return position;
   }
 
-  /** Returns a view of the bytes that were read since {@code position}, without copying. */
-  public ByteBuffer getBytesSince(int position) {
-    ByteBuffer view = source.duplicate();
-    ((Buffer) view).limit(source.position()).position(position);
-    return view;
+  /** Returns a view of the bytes that were read since {@code startPosition}, without copying. */
+  public ByteBuffer getBytesSince(int startPosition) {
+    return createView(startPosition, position - startPosition);
+  }
+
+  /** Returns a view of all remaining bytes, without copying. */
+  public ByteBuffer readRemaining() {
+    int length = limit - position;
+    return createView(skipBytes(length), length);
   }
 
   public void skipRemaining() {
-    ((Buffer) source).position(source.limit());
+    position = limit;
   }
 
   /** Reads a zigzag-encoded integer whose magnitude is at most 2^55. */
@@ -132,8 +164,7 @@ public final class WireReader {
   }
 
   public int readByte() {
-    requireBytes(1);
-    return source.get() & 0xFF;
+    return bytes[skipBytes(1)] & 0xFF;
   }
 
   public boolean readBoolean() {
@@ -150,22 +181,24 @@ public final class WireReader {
   }
 
   public int readInt() {
-    requireBytes(Integer.BYTES);
-    return source.getInt();
+    return getInt(skipBytes(Integer.BYTES));
   }
 
   public long readLong() {
-    requireBytes(Long.BYTES);
-    return source.getLong();
+    int start = skipBytes(Long.BYTES);
+    return ((long) getInt(start) << Integer.SIZE) | (getInt(start + Integer.BYTES) & 0xFFFFFFFFL);
   }
 
   /** Reads a non-negative integer below 2^56, so that sums of such values cannot overflow. */
   public long readVarint() {
     long value = 0;
     for (int shift = 0; shift < 56; shift += 7) {
-      int next = readByte();
+      if (position == limit) {
+        throw createTruncationException(1);
+      }
+      byte next = bytes[position++];
       value |= (long) (next & 0x7F) << shift;
-      if (next < 0x80) {
+      if (next >= 0) {
         return value;
       }
     }
@@ -182,21 +215,14 @@ public final class WireReader {
   }
 
   public byte[] readBytes(int length) {
-    requireBytes(length);
-    byte[] bytes = new byte[length];
-    source.get(bytes);
-    return bytes;
+    int start = skipBytes(length);
+    return Arrays.copyOfRange(bytes, start, start + length);
   }
 
   /** Returns a view of the source, without copying. */
   public ByteBuffer readBuffer(int maxLength) {
     int length = readCount(maxLength);
-    requireBytes(length);
-    ByteBuffer view = source.slice();
-    // Android lacks the covariant overrides of ByteBuffer.
-    ((Buffer) view).limit(length);
-    ((Buffer) source).position(source.position() + length);
-    return view;
+    return createView(skipBytes(length), length);
   }
 
   public InetSocketAddress readAddress() {
@@ -210,7 +236,9 @@ public final class WireReader {
 
   public <T> List<T> readList(int maxSize, Function<WireReader, T> decoder) {
     int size = readCount(maxSize);
-    requireBytes(size);
+    if (size > limit - position) {
+      throw createTruncationException(size);
+    }
     List<T> items = new ArrayList<>(size);
     for (int index = 0; index < size; index++) {
       items.add(decoder.apply(this));
@@ -222,10 +250,33 @@ public final class WireReader {
     return readBoolean() ? decoder.apply(this) : null;
   }
 
-  private void requireBytes(int length) {
-    if (source.remaining() < length) {
-      throw new MalformedDataException(
-          "truncated input: expected " + length + " bytes, got " + source.remaining());
+  /** Returns the index of the first skipped byte. */
+  private int skipBytes(int length) {
+    if (length > limit - position || length < 0) {
+      throw createTruncationException(length);
     }
+    position += length;
+    return position - length;
+  }
+
+  private int getInt(int index) {
+    return (bytes[index] << 24)
+        | ((bytes[index + 1] & 0xFF) << 16)
+        | ((bytes[index + 2] & 0xFF) << 8)
+        | (bytes[index + 3] & 0xFF);
+  }
+
+  private ByteBuffer createView(int start, int length) {
+    if (viewSource == null) {
+      viewSource = ByteBuffer.wrap(bytes);
+    }
+    // Android lacks the covariant overrides of ByteBuffer.
+    ((Buffer) viewSource).limit(start + length).position(start);
+    return viewSource.slice();
+  }
+
+  private MalformedDataException createTruncationException(int length) {
+    return new MalformedDataException(
+        "truncated input: expected " + length + " bytes, got " + (limit - position));
   }
 }

@@ -4,39 +4,52 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.UnsafeByteOperations;
+import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.Buffer;
 import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Writes the wire format's primitives to a buffer, or only counts their bytes. */
+/** Writes the wire format's primitives to an array, or only counts their bytes. */
 public final class WireWriter {
-  private final @Nullable ByteBuffer target;
-  private int byteCount;
+  // Without the second compiler, each write to a ByteBuffer takes several calls.
+  private final byte @Nullable [] target;
+  private int position;
 
-  private WireWriter(@Nullable ByteBuffer target) {
+  /** Writes to {@code target}, which must be large enough, from the index {@code position}. */
+  public WireWriter(byte @Nullable [] target, int position) {
     this.target = target;
+    this.position = position;
   }
 
   /** Returns the number of bytes that {@code encoder} writes, without copying any. */
   public static int countBytes(Consumer<WireWriter> encoder) {
-    WireWriter counter = new WireWriter(null);
+    WireWriter counter = new WireWriter(null, 0);
     encoder.accept(counter);
-    return counter.byteCount;
+    return counter.position;
   }
 
   /** Returns the bytes that {@code encoder} writes. It is called twice. */
   public static byte[] encodeValue(Consumer<WireWriter> encoder) {
-    ByteBuffer target = ByteBuffer.allocate(countBytes(encoder));
-    encoder.accept(new WireWriter(target));
-    return target.array();
+    byte[] target = new byte[countBytes(encoder)];
+    encoder.accept(new WireWriter(target, 0));
+    return target;
   }
 
-  /** Returns a writer that appends to {@code target}, which must be large enough. */
-  public static WireWriter wrap(ByteBuffer target) {
-    return new WireWriter(target);
+  /**
+   * Appends the bytes that {@code encoder} writes to {@code target}, which must be large enough.
+   */
+  public static void appendValue(ByteBuffer target, Consumer<WireWriter> encoder) {
+    if (target.hasArray()) {
+      WireWriter writer = new WireWriter(target.array(), target.arrayOffset() + target.position());
+      encoder.accept(writer);
+      ((Buffer) target).position(writer.position - target.arrayOffset());
+    } else {
+      target.put(encodeValue(encoder));
+    }
   }
 
   /** Returns what {@code encoder} writes, for a protobuf field of type bytes. */
@@ -54,13 +67,23 @@ public final class WireWriter {
     return encodePacked(addresses, (address, writer) -> writer.writeAddress(address));
   }
 
+  /** Returns the index of the next byte. */
+  public int getPosition() {
+    return position;
+  }
+
   /** Writes the length and the bytes of a protobuf message. */
   public void writeProto(MessageLite message) {
-    writeVarint(message.getSerializedSize());
-    byteCount += message.getSerializedSize();
+    int length = message.getSerializedSize();
+    writeVarint(length);
     if (target != null) {
-      target.put(message.toByteArray());
+      try {
+        message.writeTo(CodedOutputStream.newInstance(target, position, length));
+      } catch (IOException e) {
+        throw new IllegalStateException("a message exceeds its serialized size " + length, e);
+      }
     }
+    position += length;
   }
 
   /** Writes a zigzag-encoded integer. */
@@ -69,10 +92,10 @@ public final class WireWriter {
   }
 
   public void writeByte(int value) {
-    byteCount++;
     if (target != null) {
-      target.put((byte) value);
+      target[position] = (byte) value;
     }
+    position++;
   }
 
   public void writeBoolean(boolean value) {
@@ -89,17 +112,18 @@ public final class WireWriter {
   }
 
   public void writeInt(int value) {
-    byteCount += Integer.BYTES;
     if (target != null) {
-      target.putInt(value);
+      target[position] = (byte) (value >>> 24);
+      target[position + 1] = (byte) (value >>> 16);
+      target[position + 2] = (byte) (value >>> 8);
+      target[position + 3] = (byte) value;
     }
+    position += Integer.BYTES;
   }
 
   public void writeLong(long value) {
-    byteCount += Long.BYTES;
-    if (target != null) {
-      target.putLong(value);
-    }
+    writeInt((int) (value >>> Integer.SIZE));
+    writeInt((int) value);
   }
 
   /** Writes a non-negative value as an unsigned LEB128 integer. */
@@ -114,21 +138,31 @@ public final class WireWriter {
 
   /** Writes {@code bytes} without a length. */
   public void writeBytes(byte[] bytes) {
-    byteCount += bytes.length;
     if (target != null) {
-      target.put(bytes);
+      System.arraycopy(bytes, 0, target, position, bytes.length);
     }
+    position += bytes.length;
   }
 
   /** Writes the remaining bytes of {@code bytes}, whose position is unchanged, without a length. */
   public void writeBytes(ByteBuffer bytes) {
-    byteCount += bytes.remaining();
+    int length = bytes.remaining();
     if (target != null && bytes.hasArray()) {
-      // A copy between buffers is a native call, unless the second compiler runs.
-      target.put(bytes.array(), bytes.arrayOffset() + bytes.position(), bytes.remaining());
+      System.arraycopy(
+          bytes.array(), bytes.arrayOffset() + bytes.position(), target, position, length);
     } else if (target != null) {
-      target.put(bytes.duplicate());
+      bytes.duplicate().get(target, position, length);
     }
+    position += length;
+  }
+
+  /** Writes the length and the bytes of {@code bytes}, like {@link #writeBuffer}. */
+  public void writeByteString(ByteString bytes) {
+    writeVarint(bytes.size());
+    if (target != null) {
+      bytes.copyTo(target, position);
+    }
+    position += bytes.size();
   }
 
   /** Writes the length and the remaining bytes of {@code bytes}, whose position is unchanged. */

@@ -24,7 +24,7 @@ public final class Blocks {
   public static void writeBlock(ByteBuffer target, Consumer<WireWriter> encoder) {
     int start = target.position();
     ((Buffer) target).position(start + FRAME_BYTES);
-    encoder.accept(WireWriter.wrap(target));
+    WireWriter.appendValue(target, encoder);
     ByteBuffer content = target.duplicate();
     ((Buffer) content).flip().position(start + FRAME_BYTES);
     target.putInt(start, encodeLength(content.remaining()));
@@ -53,7 +53,7 @@ public final class Blocks {
     int blockBytes = block.remaining();
     return blockBytes >= FRAME_BYTES
         && decodeBlockBytes(block.getInt()) == blockBytes
-        && block.getInt() == Crc32c.computeChecksum(block.duplicate());
+        && block.getInt() == Crc32c.computeChecksum(block);
   }
 
   /** Decodes the remaining bytes of {@code block}, or returns null unless they are one block. */

@@ -10,11 +10,13 @@ public final class Crc32c {
 
   private Crc32c() {}
 
-  /** Returns the checksum of {@code content}, which it consumes. */
+  /**
+   * Returns the checksum of the remaining bytes of {@code content}, whose position is unchanged.
+   */
   public static int computeChecksum(ByteBuffer content) {
     return HAS_PLATFORM_CLASS
         ? Platform.computeChecksum(content)
-        : Portable.computeChecksum(content);
+        : Portable.computeChecksum(content.duplicate());
   }
 
   private static boolean hasPlatformClass() {
@@ -30,7 +32,12 @@ public final class Crc32c {
   private static final class Platform {
     static int computeChecksum(ByteBuffer content) {
       CRC32C checksum = new CRC32C();
-      checksum.update(content);
+      if (content.hasArray()) {
+        checksum.update(
+            content.array(), content.arrayOffset() + content.position(), content.remaining());
+      } else {
+        checksum.update(content.duplicate());
+      }
       return (int) checksum.getValue();
     }
   }

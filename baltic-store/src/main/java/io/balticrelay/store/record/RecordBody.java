@@ -8,6 +8,7 @@ import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 import java.nio.Buffer;
 import java.nio.ByteBuffer;
+import java.util.List;
 
 /**
  * The second block of a record: a range in its wire encoding, and the hash of each message.
@@ -33,17 +34,20 @@ public record RecordBody(MessageRange range, ByteBuffer hashes) {
   }
 
   static RecordBody fromRange(VerifiedRange verified) {
-    ByteBuffer hashes = ByteBuffer.allocate(verified.hashes().size() * Hash.BYTES);
-    WireWriter writer = WireWriter.wrap(hashes.duplicate());
-    verified.hashes().forEach(hash -> hash.writeTo(writer));
-    return new RecordBody(verified.range(), hashes);
+    byte[] hashes = new byte[verified.hashes().size() * Hash.BYTES];
+    writeHashes(verified.hashes(), new WireWriter(hashes, 0));
+    return new RecordBody(verified.range(), ByteBuffer.wrap(hashes));
   }
 
   public static void writeRange(VerifiedRange verified, WireWriter writer) {
     verified.range().writeTo(writer);
     writer.writeVarint((long) verified.hashes().size() * Hash.BYTES);
-    for (Hash hash : verified.hashes()) {
-      hash.writeTo(writer);
+    writeHashes(verified.hashes(), writer);
+  }
+
+  private static void writeHashes(List<Hash> hashes, WireWriter writer) {
+    for (int index = 0, count = hashes.size(); index < count; index++) {
+      hashes.get(index).writeTo(writer);
     }
   }
 

@@ -113,7 +113,7 @@ public record RecordHeader(
       header.postIds[index] = post.id();
       header.shortHashes[index] = verified.hashes().get(index).getShortHash();
       header.payloadSizes[index] = post.payload().remaining();
-      header.payloadChecksums[index] = Crc32c.computeChecksum(post.payload().duplicate());
+      header.payloadChecksums[index] = Crc32c.computeChecksum(post.payload());
       MessageHeader messageHeader = post.header();
       if (messageHeader != null) {
         header.timestamps[index] = messageHeader.timestampMillis();
@@ -313,7 +313,7 @@ public record RecordHeader(
 
   /** Returns the term that {@code post} adds to a prefix hash. */
   public static int hashMessage(MemberId author, Post post) {
-    return hashMessage(author, post.id(), Crc32c.computeChecksum(post.payload().duplicate()));
+    return hashMessage(author, post.id(), Crc32c.computeChecksum(post.payload()));
   }
 
   private static int hashMessage(MemberId author, long postId, int payloadChecksum) {

@@ -9,14 +9,14 @@ import java.io.IOException;
 import java.nio.Buffer;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Appends records to a log, and starts a new segment when the last one is full. */
 public final class LogWriter {
   private static final ThreadLocal<ByteBuffer> RECORD_BUFFERS =
       ThreadLocal.withInitial(
-          () ->
-              ByteBuffer.allocateDirect(RecordHeader.MAX_BLOCK_BYTES + RecordBody.MAX_BLOCK_BYTES));
+          () -> ByteBuffer.allocate(RecordHeader.MAX_BLOCK_BYTES + RecordBody.MAX_BLOCK_BYTES));
 
   private final StoreContext context;
   private final SegmentDirectory directory;
@@ -61,12 +61,10 @@ public final class LogWriter {
     int end = record.position();
     ((Buffer) record).position(0);
     Blocks.writeBlock(record, header::writeTo);
-    byte[] headerBlock = new byte[record.position()];
-    ((Buffer) record).position(0);
-    record.get(headerBlock);
+    byte[] headerBlock = Arrays.copyOf(record.array(), record.position());
     int start = RecordHeader.MAX_BLOCK_BYTES - headerBlock.length;
+    System.arraycopy(headerBlock, 0, record.array(), start, headerBlock.length);
     ((Buffer) record).limit(end).position(start);
-    ((Buffer) record.put(headerBlock)).position(start);
     segment.appendRecord(record, headerBlock);
     if (range != null) {
       context

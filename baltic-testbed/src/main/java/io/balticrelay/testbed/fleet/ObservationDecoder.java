@@ -40,7 +40,7 @@ final class ObservationDecoder {
   /** Passes each observation of {@code batch} to the observer of its device. */
   void decodeBatch(ByteBuffer batch, IntFunction<DeviceObserver> observers, IntConsumer onAborted) {
     WireReader reader = new WireReader(batch);
-    while (batch.hasRemaining()) {
+    while (reader.hasRemaining()) {
       ObservationType type = reader.readEnum(TYPES);
       int device = readIndex(reader);
       long time = reader.readLong();

@@ -68,7 +68,8 @@ final class RunRecord implements Closeable {
           return validBytes;
         }
         WireReader reader = new WireReader(entry);
-        visitor.visitEntry(reader.readEnum(Kind.values()), reader.readLong(), entry);
+        visitor.visitEntry(
+            reader.readEnum(Kind.values()), reader.readLong(), reader.readRemaining());
         validBytes += HEADER_BYTES + length;
       }
     } catch (EOFException e) {
@@ -78,12 +79,12 @@ final class RunRecord implements Closeable {
 
   synchronized void appendEntry(Kind kind, byte[] body) throws IOException {
     int length = MIN_ENTRY_BYTES + body.length;
-    ByteBuffer entry = ByteBuffer.allocate(HEADER_BYTES + length).position(HEADER_BYTES);
-    WireWriter writer = WireWriter.wrap(entry);
+    ByteBuffer entry = ByteBuffer.allocate(HEADER_BYTES + length);
+    WireWriter writer = new WireWriter(entry.array(), HEADER_BYTES);
     writer.writeEnum(kind);
     writer.writeLong(clock.getAsLong());
     writer.writeBytes(body);
-    entry.rewind().putInt(0, length);
+    entry.putInt(0, length);
     entry.putInt(Integer.BYTES, computeChecksum(entry.slice(HEADER_BYTES, length)));
     while (entry.hasRemaining()) {
       channel.write(entry);

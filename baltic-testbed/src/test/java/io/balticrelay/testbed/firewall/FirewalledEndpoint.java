@@ -37,7 +37,8 @@ final class FirewalledEndpoint implements Transport.Listener {
   /** A frame whose payload nobody interprets. */
   record OpaqueFrame(Lane lane, ByteBuffer payload) implements Frame {
     static Frame readFrom(ByteBuffer bytes) {
-      return new OpaqueFrame(new WireReader(bytes).readEnum(Lane.values()), bytes);
+      WireReader reader = new WireReader(bytes);
+      return new OpaqueFrame(reader.readEnum(Lane.values()), reader.readRemaining());
     }
 
     @Override

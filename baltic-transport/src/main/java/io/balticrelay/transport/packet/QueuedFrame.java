@@ -37,7 +37,7 @@ public final class QueuedFrame {
   byte[] getEncoding() {
     if (encoding == null) {
       ByteBuffer target = ByteBuffer.allocate((int) (endOffset - startOffset));
-      WireWriter.wrap(target).writeVarint(frameBytes);
+      WireWriter.appendValue(target, writer -> writer.writeVarint(frameBytes));
       FrameCodec.encodeFrame(getFrame(), target);
       frame = null;
       encoding = target.array();

@@ -141,16 +141,16 @@ final class RosterFiles implements AutoCloseable {
   private Contents readFile(ChannelId id) {
     Path file = getFile(id);
     try {
-      ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(file));
-      WireReader reader = new WireReader(bytes);
+      WireReader reader = new WireReader(Files.readAllBytes(file));
       readName(file, reader);
       Set<Statement> statements =
           new LinkedHashSet<>(reader.readList(Integer.MAX_VALUE, Statement::readFrom));
       List<ByteString> sealedKeys = new ArrayList<>();
       // The files that belong to store format 3 end here.
-      if (bytes.hasRemaining()) {
+      if (reader.hasRemaining()) {
         sealedKeys.addAll(reader.readList(Integer.MAX_VALUE, RosterFiles::readSealedKey));
       }
+      ByteBuffer bytes = reader.readRemaining();
       for (WireReader change = readChange(bytes); change != null; change = readChange(bytes)) {
         change.readList(Integer.MAX_VALUE, Statement::readFrom).forEach(statements::remove);
         statements.addAll(change.readList(Integer.MAX_VALUE, Statement::readFrom));

@@ -38,11 +38,12 @@ public final class ObservationOutput {
       throw new IllegalStateException("interrupted while the observation buffer is full", e);
     }
     boolean wasEmpty = buffer.position() == Integer.BYTES;
-    WireWriter writer = WireWriter.wrap(buffer);
+    WireWriter writer = new WireWriter(buffer.array(), buffer.position());
     writer.writeEnum(type);
     writer.writeVarint(device);
     writer.writeLong(clock.getNowMicros());
     body.accept(writer);
+    buffer.position(writer.getPosition());
     if (wasEmpty || buffer.remaining() < MAX_OBSERVATION_BYTES) {
       notifyAll();
     }
