@@ -10,15 +10,33 @@ public final class Credential {
   public static final int PUBLIC_KEY_BYTES = 32;
   public static final int SIGNATURE_BYTES = 64;
 
+  /** The size of {@link #writeTo}. */
+  public static final int BYTES = PUBLIC_KEY_BYTES + SIGNATURE_BYTES;
+
   private final byte[] publicKey;
   private final byte[] authoritySignature;
-  private final MemberId memberId;
+
+  /** Hashed at its first use, which a credential in a stored record seldom has. */
+  private volatile @Nullable MemberId memberId;
 
   /** Takes ownership of both arrays. */
   public Credential(byte[] publicKey, byte[] authoritySignature) {
+    this(publicKey, authoritySignature, null);
+  }
+
+  private Credential(byte[] publicKey, byte[] authoritySignature, @Nullable MemberId memberId) {
     this.publicKey = publicKey;
     this.authoritySignature = authoritySignature;
-    this.memberId = MemberId.fromPublicKey(publicKey);
+    this.memberId = memberId;
+  }
+
+  /**
+   * Reads a credential without hashing its key. The caller must have stored it together with its
+   * {@code memberId}, under one checksum.
+   */
+  public static Credential readStored(WireReader reader, MemberId memberId) {
+    return new Credential(
+        reader.readBytes(PUBLIC_KEY_BYTES), reader.readBytes(SIGNATURE_BYTES), memberId);
   }
 
   public static Credential readFrom(WireReader reader) {
@@ -31,7 +49,12 @@ public final class Credential {
   }
 
   public MemberId getMemberId() {
-    return memberId;
+    MemberId id = memberId;
+    if (id == null) {
+      id = MemberId.fromPublicKey(publicKey);
+      memberId = id;
+    }
+    return id;
   }
 
   /** Returns the raw Ed25519 key, which the caller must not modify. */
@@ -53,6 +76,6 @@ public final class Credential {
 
   @Override
   public int hashCode() {
-    return memberId.hashCode();
+    return getMemberId().hashCode();
   }
 }

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A set whose items have uniformly distributed 64-bit keys. It summarizes the items under any key
@@ -46,10 +47,20 @@ public class PrefixIndex<T> {
     }
   }
 
+  /** Removes all items with {@code key}. */
+  public void removeItems(long key) {
+    Bucket<T> bucket = buckets.get(getBucketIndex(key));
+    for (T item = bucket.pollItem(key); item != null; item = bucket.pollItem(key)) {
+      updateTotals(key, item, -1);
+    }
+  }
+
   /** Returns a list that later changes do not affect, and that may be immutable. */
   public List<T> getItems(long fromKey, long toKey) {
     List<T> items = Collections.emptyList();
-    for (int index = getBucketIndex(fromKey); index <= getBucketIndex(toKey); index++) {
+    for (int index = getBucketIndex(fromKey), last = getBucketIndex(toKey);
+        index <= last;
+        index++) {
       items = buckets.get(index).collectItems(fromKey, toKey, items);
     }
     return items;
@@ -129,22 +140,39 @@ public class PrefixIndex<T> {
     boolean removeItem(long key, T item) {
       for (int index = findIndex(key); index < items.size() && keys[index] == key; index++) {
         if (items.get(index).equals(item)) {
-          items.remove(index);
-          System.arraycopy(keys, index + 1, keys, index, items.size() - index);
+          removeItemAt(index);
           return true;
         }
       }
       return false;
     }
 
-    /** Returns {@code found}, or a new list if that is empty, with the items of the range added. */
+    /** Removes and returns the first item with {@code key}, or returns null. */
+    @Nullable T pollItem(long key) {
+      int index = findIndex(key);
+      return index < items.size() && keys[index] == key ? removeItemAt(index) : null;
+    }
+
+    private T removeItemAt(int index) {
+      System.arraycopy(keys, index + 1, keys, index, items.size() - index - 1);
+      return items.remove(index);
+    }
+
+    /**
+     * Returns {@code found}, or a new list if that has at most one item, with the items of the
+     * range added.
+     */
     List<T> collectItems(long fromKey, long toKey, List<T> found) {
       List<T> result = found;
       for (int index = findIndex(fromKey);
           index < items.size() && keys[index] + Long.MIN_VALUE <= toKey + Long.MIN_VALUE;
           index++) {
-        result = result.isEmpty() ? new ArrayList<>(1) : result;
-        result.add(items.get(index));
+        if (result.isEmpty()) {
+          result = Collections.singletonList(items.get(index));
+        } else {
+          result = result.size() == 1 ? new ArrayList<>(result) : result;
+          result.add(items.get(index));
+        }
       }
       return result;
     }

@@ -5,7 +5,6 @@ import io.balticrelay.store.file.Disk;
 import io.balticrelay.store.file.FileCache;
 import io.balticrelay.store.file.Syncable;
 import io.balticrelay.store.file.WriteAheadLog;
-import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
@@ -175,16 +174,17 @@ public final class AppendFile implements Closeable {
    * missing.
    */
   private byte @Nullable [] takeCopies(long start, long end) {
-    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    ByteBuffer bytes =
+        ByteBuffer.allocate(end - start <= WriteAheadLog.MAX_ENTRY_BYTES ? (int) (end - start) : 0);
     for (Append next;
         (next = appendCopies.peek()) != null
             && next.position < end
             && appendCopies.remove(next); ) {
-      if (next.position == start + bytes.size()) {
-        bytes.write(next.bytes, 0, next.bytes.length);
+      if (next.position == start + bytes.position() && next.bytes.length <= bytes.remaining()) {
+        bytes.put(next.bytes);
       }
     }
-    return bytes.size() == end - start ? bytes.toByteArray() : null;
+    return bytes.position() == end - start ? bytes.array() : null;
   }
 
   private long readFileId() throws IOException {

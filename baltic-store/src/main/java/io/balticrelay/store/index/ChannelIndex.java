@@ -1,5 +1,6 @@
 package io.balticrelay.store.index;
 
+import io.balticrelay.protocol.identity.Credential;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.FeedFloor;
 import io.balticrelay.protocol.message.FeedPosition;
@@ -19,8 +20,6 @@ import io.balticrelay.store.row.RowCursor;
 import io.balticrelay.store.row.Rows;
 import io.balticrelay.store.segment.SegmentDirectory;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.LongBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -39,6 +38,8 @@ import org.jspecify.annotations.Nullable;
  * thread.
  */
 public final class ChannelIndex {
+  private static final byte[] NO_CREDENTIAL = new byte[Credential.BYTES];
+
   private final StoreContext context;
   private final SegmentDirectory directory;
   private final RecordReader.DamageHandler damageHandler;
@@ -184,7 +185,7 @@ public final class ChannelIndex {
   /** Returns the feed of {@code author}, which has no branch if the log does not know it. */
   public synchronized Feed getFeed(MemberId author) throws IOException {
     Feed feed = feeds.findFeed(author);
-    return feed != null ? feed : new Feed(author, LongBuffer.allocate(Feed.CREDENTIAL_WORD_COUNT));
+    return feed != null ? feed : new Feed(author, NO_CREDENTIAL);
   }
 
   /** Returns a copy that needs no monitor, and has no lost messages. */
@@ -496,7 +497,7 @@ public final class ChannelIndex {
   private Feed applyRecord(Feed knownFeed, RecordHeader header, int previousBranch) {
     Feed feed =
         knownFeed.getBranches().isEmpty()
-            ? new Feed(header.author(), ByteBuffer.wrap(header.credential()).asLongBuffer())
+            ? new Feed(header.author(), header.credential())
             : knownFeed;
     if (header.isFloor()) {
       applyFloor(feed, header);
@@ -659,12 +660,10 @@ public final class ChannelIndex {
 
   private void removeFromVector(Feed feed) {
     availableCount -= feed.countAvailableMessages();
-    for (FeedPosition head : getHeads(feed.getAuthor())) {
-      heads.removeItem(head);
-    }
     long author = feed.getAuthor().value();
-    floorEnds.getItems(author, author).forEach(floorEnds::removeItem);
-    supersededHeads.getItems(author, author).forEach(supersededHeads::removeItem);
+    heads.removeItems(author);
+    floorEnds.removeItems(author);
+    supersededHeads.removeItems(author);
     openFloorAuthors.remove(feed.getAuthor());
     headlessAuthors.remove(feed.getAuthor());
     damagedFeedLengths.remove(feed.getAuthor());

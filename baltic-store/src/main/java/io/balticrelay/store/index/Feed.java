@@ -5,11 +5,10 @@ import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.FeedFloor;
 import io.balticrelay.protocol.message.FeedPosition;
 import io.balticrelay.protocol.wire.WireReader;
+import io.balticrelay.protocol.wire.WireWriter;
 import io.balticrelay.store.record.Branch;
 import io.balticrelay.store.record.Chain;
 import io.balticrelay.store.record.Placement;
-import java.nio.ByteBuffer;
-import java.nio.LongBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -26,41 +25,55 @@ import org.jspecify.annotations.Nullable;
  * the author, the credential and the branches.
  */
 public final class Feed {
-  static final int CREDENTIAL_WORD_COUNT =
-      (Credential.PUBLIC_KEY_BYTES + Credential.SIGNATURE_BYTES) / Long.BYTES;
+  /** The index of the first branch in a row. */
+  private static final int FIRST_BRANCH_WORD = 1 + Credential.BYTES / Long.BYTES;
 
   private final MemberId author;
-  private final long[] credentialWords = new long[CREDENTIAL_WORD_COUNT];
+  private final byte[] encodedCredential;
 
   /** In order of creation. */
   private final List<Branch> branches = new ArrayList<>(1);
 
-  private @Nullable Credential credential;
   private boolean isForked;
 
-  Feed(MemberId author, LongBuffer encodedCredential) {
+  /** Takes an {@code encodedCredential} that nobody modifies. */
+  Feed(MemberId author, byte[] encodedCredential) {
+    if (encodedCredential.length != Credential.BYTES) {
+      throw new IllegalArgumentException(
+          "encodedCredential must have "
+              + Credential.BYTES
+              + " bytes, got "
+              + encodedCredential.length);
+    }
     this.author = author;
-    encodedCredential.get(credentialWords);
+    this.encodedCredential = encodedCredential;
   }
 
   static Feed fromRow(long[] row) {
-    LongBuffer words = LongBuffer.wrap(row);
-    Feed feed = new Feed(new MemberId(words.get()), words);
-    while (words.hasRemaining()) {
-      feed.branches.add(Branch.readFrom(feed.branches.size(), words));
+    byte[] credential = new byte[Credential.BYTES];
+    WireWriter writer = new WireWriter(credential, 0);
+    for (int word = 1; word < FIRST_BRANCH_WORD; word++) {
+      writer.writeLong(row[word]);
+    }
+    Feed feed = new Feed(new MemberId(row[0]), credential);
+    for (int word = FIRST_BRANCH_WORD; word < row.length; word += Branch.WORD_COUNT) {
+      feed.branches.add(Branch.readFrom(feed.branches.size(), row, word));
     }
     feed.updateAvailability();
     return feed;
   }
 
   public long[] toRow() {
-    LongBuffer words =
-        LongBuffer.allocate(1 + CREDENTIAL_WORD_COUNT + branches.size() * Branch.WORD_COUNT);
-    words.put(author.value()).put(credentialWords);
-    for (Branch branch : branches) {
-      branch.writeTo(words);
+    long[] row = new long[FIRST_BRANCH_WORD + branches.size() * Branch.WORD_COUNT];
+    row[0] = author.value();
+    WireReader reader = new WireReader(encodedCredential);
+    for (int word = 1; word < FIRST_BRANCH_WORD; word++) {
+      row[word] = reader.readLong();
     }
-    return words.array();
+    for (int index = 0; index < branches.size(); index++) {
+      branches.get(index).writeTo(row, FIRST_BRANCH_WORD + index * Branch.WORD_COUNT);
+    }
+    return row;
   }
 
   MemberId getAuthor() {
@@ -68,12 +81,7 @@ public final class Feed {
   }
 
   public Credential getCredential() {
-    if (credential == null) {
-      ByteBuffer bytes = ByteBuffer.allocate(CREDENTIAL_WORD_COUNT * Long.BYTES);
-      bytes.asLongBuffer().put(credentialWords);
-      credential = Credential.readFrom(new WireReader(bytes));
-    }
-    return credential;
+    return Credential.readStored(new WireReader(encodedCredential), author);
   }
 
   /** Returns the branches by index. The caller must not modify the list. */

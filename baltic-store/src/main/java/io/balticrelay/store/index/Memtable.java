@@ -28,8 +28,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The index rows of the records after a checkpoint. An append only queues its extents; the first
- * search for a kind of row builds those. One thread adds rows, while any may read.
+ * The index rows of the records after a checkpoint. An append only lists its extents; the first
+ * search for an author's POST rows builds those. One thread adds rows, while any may read.
  */
 final class Memtable implements RowSource {
   /** Exceeds an extent's heap, and so also bounds the number of records that a start replays. */
@@ -38,13 +38,12 @@ final class Memtable implements RowSource {
   private static final int MESSAGE_WEIGHT = 48;
   private static final int ROW_WEIGHT = 112;
 
+  /** The REPAIR rows, and the POST rows that a search has needed. */
   private final NavigableSet<long[]> rows = new TreeSet<>(RowCursor::compareRows);
 
-  // The extents whose rows of one kind are not yet in the set, by author.
-  private final Map<Long, Queue<Entry>> feedQueues = new HashMap<>();
-  private final Map<Long, Queue<Entry>> postQueues = new HashMap<>();
+  private final Map<Long, FeedEntries> feeds = new HashMap<>();
 
-  /** All extents, oldest first. Their OFFSET and ORDER rows never enter the set. */
+  /** All extents, oldest first. */
   private final List<Entry> entries = new ArrayList<>();
 
   private long weight;
@@ -72,8 +71,13 @@ final class Memtable implements RowSource {
 
   synchronized void addExtent(Extent byFeed, Extent byOffset, RecordHeader header) {
     Entry entry = new Entry(byFeed, byOffset, header);
-    getQueue(feedQueues, byFeed.getAuthor()).add(entry);
-    getQueue(postQueues, byFeed.getAuthor()).add(entry);
+    Long author = byFeed.getAuthor();
+    FeedEntries feed = feeds.get(author);
+    if (feed == null) {
+      feed = new FeedEntries();
+      feeds.put(author, feed);
+    }
+    feed.addEntry(entry);
     entries.add(entry);
     rowCount += 2 + 2L * byFeed.getCount();
     weight += EXTENT_WEIGHT + (long) MESSAGE_WEIGHT * byFeed.getCount();
@@ -88,7 +92,10 @@ final class Memtable implements RowSource {
     if (key[0] == Rows.OFFSET) {
       return seekOffsetRow(key);
     }
-    while (insertNextEntry(key)) {
+    if (key[0] == Rows.FEED) {
+      return seekFeedRow(key);
+    }
+    while (key[0] == Rows.POST && insertPostRows(key[1])) {
       // An append can take the lock between two entries.
     }
     return new RowCursor() {
@@ -98,6 +105,22 @@ final class Memtable implements RowSource {
       public long @Nullable [] readRow() {
         synchronized (Memtable.this) {
           long[] row = last == null ? rows.ceiling(key) : rows.higher(last);
+          last = row == null ? last : row;
+          return row;
+        }
+      }
+    };
+  }
+
+  private RowCursor seekFeedRow(long[] key) {
+    return new RowCursor() {
+      private long @Nullable [] last;
+
+      @Override
+      public long @Nullable [] readRow() {
+        synchronized (Memtable.this) {
+          FeedEntries feed = feeds.get(key[1]);
+          long[] row = feed == null ? null : feed.findRow(last == null ? key : last, last == null);
           last = row == null ? last : row;
           return row;
         }
@@ -140,9 +163,16 @@ final class Memtable implements RowSource {
   /** Returns cursors that together have all rows. */
   synchronized List<RowCursor> scanRows() {
     Queue<Supplier<RowCursor>> groups = new ArrayDeque<>();
-    addGroups(groups, Rows.OFFSET, Map.of(0L, entries));
-    addGroups(groups, Rows.FEED, feedQueues);
-    addGroups(groups, Rows.POST, postQueues);
+    List<Entry> byOffset = new ArrayList<>(entries);
+    groups.add(() -> sortRows(byOffset, Rows.OFFSET));
+    Map<Long, FeedEntries> sortedFeeds = new TreeMap<>(Long::compareUnsigned);
+    sortedFeeds.putAll(feeds);
+    for (long kind : new long[] {Rows.FEED, Rows.POST}) {
+      for (FeedEntries feed : sortedFeeds.values()) {
+        List<Entry> group = feed.listEntries(kind);
+        groups.add(() -> sortRows(group, kind));
+      }
+    }
     List<Entry> snapshot = new ArrayList<>(entries);
     snapshot.removeIf(entry -> entry.isHidden);
     groups.add(() -> new OrderCursor(snapshot));
@@ -164,31 +194,15 @@ final class Memtable implements RowSource {
     return List.of(RowCursor.iterateRows(new ArrayList<>(rows)), missingRows);
   }
 
-  /** Returns false if the set has all rows that a search for {@code key} needs. */
-  private synchronized boolean insertNextEntry(long[] key) {
-    long kind = key[0];
-    Queue<Entry> queue =
-        kind == Rows.REPAIR ? null : (kind == Rows.FEED ? feedQueues : postQueues).get(key[1]);
-    Entry entry = queue == null ? null : queue.poll();
+  /** Inserts those of one extent, or returns false if the set has all POST rows of the author. */
+  private synchronized boolean insertPostRows(long author) {
+    FeedEntries feed = feeds.get(author);
+    Entry entry = feed == null ? null : feed.pollPendingEntry();
     if (entry != null) {
-      entry.emitRows(kind, rows);
-      weight += kind == Rows.POST ? (long) ROW_WEIGHT * entry.extent.getCount() : 0;
+      entry.emitRows(Rows.POST, rows);
+      weight += (long) ROW_WEIGHT * entry.extent.getCount();
     }
     return entry != null;
-  }
-
-  private static Queue<Entry> getQueue(Map<Long, Queue<Entry>> queues, long author) {
-    return queues.computeIfAbsent(author, unused -> new ArrayDeque<>(1));
-  }
-
-  private static void addGroups(
-      Queue<Supplier<RowCursor>> groups, long kind, Map<Long, ? extends Collection<Entry>> queues) {
-    Map<Long, Collection<Entry>> sortedQueues = new TreeMap<>(Long::compareUnsigned);
-    sortedQueues.putAll(queues);
-    for (Collection<Entry> queue : sortedQueues.values()) {
-      List<Entry> group = new ArrayList<>(queue);
-      groups.add(() -> sortRows(group, kind));
-    }
   }
 
   private static RowCursor sortRows(List<Entry> group, long kind) {
@@ -264,6 +278,66 @@ final class Memtable implements RowSource {
     }
   }
 
+  /** The extents of one author. */
+  private static final class FeedEntries {
+    /** In the order of their FEED rows, in which a feed without forks and floors appends them. */
+    private Entry[] entries = new Entry[2];
+
+    private int count;
+
+    /** The stack of the entries whose POST rows are not in the set. */
+    private @Nullable Entry pendingEntry;
+
+    void addEntry(Entry entry) {
+      int index = findIndex(entry.extent.getRow(), false);
+      if (count == entries.length) {
+        entries = Arrays.copyOf(entries, 2 * count);
+      }
+      System.arraycopy(entries, index, entries, index + 1, count++ - index);
+      entries[index] = entry;
+      entry.nextPendingEntry = pendingEntry;
+      pendingEntry = entry;
+    }
+
+    /** Returns the first FEED row after {@code key}, or at it if {@code isInclusive}. */
+    long @Nullable [] findRow(long[] key, boolean isInclusive) {
+      int index = findIndex(key, isInclusive);
+      return index < count ? entries[index].extent.getRow() : null;
+    }
+
+    /** Probes the last entry first. */
+    private int findIndex(long[] key, boolean isInclusive) {
+      int low = 0;
+      int high = count;
+      for (int index = high - 1; low < high; index = (low + high) >>> 1) {
+        if (RowCursor.compareRows(entries[index].extent.getRow(), key) < (isInclusive ? 0 : 1)) {
+          low = index + 1;
+        } else {
+          high = index;
+        }
+      }
+      return low;
+    }
+
+    @Nullable Entry pollPendingEntry() {
+      Entry entry = pendingEntry;
+      pendingEntry = entry == null ? null : entry.nextPendingEntry;
+      return entry;
+    }
+
+    /** Returns the entries whose rows of {@code kind}, FEED or POST, are not in the set. */
+    List<Entry> listEntries(long kind) {
+      if (kind == Rows.FEED) {
+        return Arrays.asList(Arrays.copyOf(entries, count));
+      }
+      List<Entry> pending = new ArrayList<>();
+      for (Entry entry = pendingEntry; entry != null; entry = entry.nextPendingEntry) {
+        pending.add(entry);
+      }
+      return pending;
+    }
+  }
+
   /** An extent, and the fields of its messages that its FEED row lacks. */
   private static final class Entry {
     private static final int FIELD_COUNT = 4;
@@ -275,6 +349,9 @@ final class Memtable implements RowSource {
     final boolean isHidden;
 
     private final long[] fields;
+
+    /** See {@link FeedEntries#pendingEntry}. */
+    @Nullable Entry nextPendingEntry;
 
     Entry(Extent extent, Extent byOffset, RecordHeader header) {
       offsetRow = byOffset.getRow();

@@ -35,9 +35,8 @@ public final class RecordReader {
   private final DamageHandler damageHandler;
 
   // The last original record, and the last one that repairs another.
-  private final long[] cachedPositions = {-1, -1};
-  private final @Nullable RecordBody[] cachedBodies = new RecordBody[2];
-  private final @Nullable IOException[] cachedFailures = new IOException[2];
+  private CachedBody original = CachedBody.NONE;
+  private CachedBody repairing = CachedBody.NONE;
 
   // The part of the log that the buffer of loadBody has.
   private long windowPosition;
@@ -64,15 +63,16 @@ public final class RecordReader {
    * @throws IOException for failures that say nothing about the record, such as a read error
    */
   public @Nullable Message readMessage(Extent extent, long sequence) throws IOException {
-    RecordBody body = readBody(0, extent.getPosition(), extent.getBodyBytes());
-    Message message = selectMessage(body, extent.getRecordIndex(sequence), extent, sequence);
+    original = readBody(original, extent.getPosition(), extent.getBodyBytes());
+    Message message =
+        selectMessage(original.body, extent.getRecordIndex(sequence), extent, sequence);
     long[] repair = message == null ? view.findRepair(extent, sequence) : null;
     if (repair != null) {
-      body = readBody(1, Rows.getPosition(repair), (int) repair[5]);
-      message = selectMessage(body, (int) repair[6], extent, sequence);
+      repairing = readBody(repairing, Rows.getPosition(repair), (int) repair[5]);
+      message = selectMessage(repairing.body, (int) repair[6], extent, sequence);
     }
     IOException failure =
-        cachedFailures[0] != null || repair == null ? cachedFailures[0] : cachedFailures[1];
+        original.failure != null || repair == null ? original.failure : repairing.failure;
     if (message == null && !damageHandler.onDamage(extent, sequence) && failure != null) {
       throw failure;
     }
@@ -96,9 +96,7 @@ public final class RecordReader {
 
   /** Takes the body at {@code position}, which then needs no read. */
   public void cacheBody(long position, @Nullable RecordBody body) {
-    cachedPositions[0] = position;
-    cachedBodies[0] = body;
-    cachedFailures[0] = null;
+    original = new CachedBody(position, body, null);
   }
 
   /**
@@ -122,7 +120,7 @@ public final class RecordReader {
     } else {
       windowEndPosition = 0;
       ((Buffer) buffer).clear().limit(bodyBytes);
-      fillCache(0, position, buffer);
+      original = readBody(position, buffer);
     }
   }
 
@@ -147,29 +145,21 @@ public final class RecordReader {
     }
   }
 
-  private @Nullable RecordBody readBody(int cacheIndex, long position, int bodyBytes)
-      throws IOException {
-    if (cachedPositions[cacheIndex] != position) {
-      fillCache(
-          cacheIndex,
-          position,
-          ByteBuffer.allocate(Math.min(bodyBytes, RecordBody.MAX_BLOCK_BYTES)));
-    }
-    return cachedBodies[cacheIndex];
+  private CachedBody readBody(CachedBody cached, long position, int bodyBytes) throws IOException {
+    return cached.position == position
+        ? cached
+        : readBody(position, ByteBuffer.allocate(Math.min(bodyBytes, RecordBody.MAX_BLOCK_BYTES)));
   }
 
   /** A failure is deferred, because another record may have a copy of the message. */
-  private void fillCache(int cacheIndex, long position, ByteBuffer buffer) throws IOException {
-    cachedPositions[cacheIndex] = position;
-    cachedBodies[cacheIndex] = null;
-    cachedFailures[cacheIndex] = null;
+  private CachedBody readBody(long position, ByteBuffer buffer) throws IOException {
     try {
       directory.fillBuffer(files, position, buffer);
-      cachedBodies[cacheIndex] = Blocks.decodeBlock(buffer, RecordBody::readFrom);
+      return new CachedBody(position, Blocks.decodeBlock(buffer, RecordBody::readFrom), null);
     } catch (ClosedByInterruptException e) {
       throw e;
     } catch (IOException e) {
-      cachedFailures[cacheIndex] = e;
+      return new CachedBody(position, null, e);
     }
   }
 
@@ -185,6 +175,12 @@ public final class RecordReader {
             && index < range.posts().size()
             && extent.matchesPost(sequence, range.posts().get(index));
     return isExpected ? new Message(body, index) : null;
+  }
+
+  /** The outcome of a read. Without a {@code body} and a {@code failure}, the record is damaged. */
+  private record CachedBody(
+      long position, @Nullable RecordBody body, @Nullable IOException failure) {
+    static final CachedBody NONE = new CachedBody(-1, null, null);
   }
 
   /** Receives each message that has no readable copy. */

@@ -4,7 +4,6 @@ import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.FeedFloor;
 import io.balticrelay.protocol.message.Hash;
 import io.balticrelay.protocol.port.ChannelLog.DamagedSpan;
-import java.nio.LongBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -14,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 public final class Branch {
   /** The number of words in {@link #writeTo}. */
   public static final int WORD_COUNT = 20;
+
+  private static final int HASH_WORD_COUNT = Hash.BYTES / Long.BYTES;
 
   // The flags' word. Its lowest bit is unused: format 3 set it below a floor of any reason.
   private static final int TIMESTAMP_SHIFT = 2;
@@ -103,10 +104,12 @@ public final class Branch {
     lastSequence = firstSequence - 1;
   }
 
-  public static Branch readFrom(int index, LongBuffer words) {
-    Branch branch = new Branch(index, (int) words.get(), words.get(), words.get(), words.get());
-    branch.lastSequence = words.get();
-    long flags = words.get();
+  /** Reads the words of {@code row} from {@code start}. */
+  public static Branch readFrom(int index, long[] row, int start) {
+    int word = start;
+    Branch branch = new Branch(index, (int) row[word++], row[word++], row[word++], row[word++]);
+    branch.lastSequence = row[word++];
+    long flags = row[word++];
     branch.isSuperseded = (flags & SUPERSEDED_FLAG) != 0;
     branch.originReason = FeedFloor.Reason.fromCode((int) (flags >>> REASON_SHIFT) & 3);
     branch.kind = Kind.fromCode((int) (flags >>> KIND_SHIFT) & 3);
@@ -114,30 +117,44 @@ public final class Branch {
     branch.isAfterGap = (flags & 2) != 0;
     branch.isFloorMigrated = (flags & MIGRATED_FLAG) != 0;
     branch.floorTimestamp = ((flags >>> TIMESTAMP_SHIFT) & TIMESTAMP_MASK) - 1;
-    branch.floorSequence = words.get();
-    branch.floorClock = words.get();
-    branch.lastHash = new Hash(words.get(), words.get(), words.get(), words.get());
-    branch.floorHash = new Hash(words.get(), words.get(), words.get(), words.get());
-    branch.originHash = new Hash(words.get(), words.get(), words.get(), words.get());
+    branch.floorSequence = row[word++];
+    branch.floorClock = row[word++];
+    branch.lastHash = readHash(row, word);
+    branch.floorHash = readHash(row, word + HASH_WORD_COUNT);
+    branch.originHash = readHash(row, word + 2 * HASH_WORD_COUNT);
     return branch;
   }
 
-  public void writeTo(LongBuffer words) {
-    words.put(parent).put(firstSequence).put(startPosition).put(maxTimestamp);
-    words
-        .put(lastSequence)
-        .put(
-            (isSuperseded ? SUPERSEDED_FLAG : 0)
-                | (isReasonReversed ? REASON_REVERSED_FLAG : 0)
-                | (isFloorMigrated ? MIGRATED_FLAG : 0)
-                | ((long) originReason.code << REASON_SHIFT)
-                | ((long) kind.code << KIND_SHIFT)
-                | ((floorTimestamp + 1) << TIMESTAMP_SHIFT)
-                | (isAfterGap ? 2 : 0))
-        .put(floorSequence)
-        .put(floorClock);
-    for (Hash hash : List.of(lastHash, floorHash, originHash)) {
-      words.put(hash.word0()).put(hash.word1()).put(hash.word2()).put(hash.word3());
+  /** Most branches have no floor, and share {@link Hash#ZERO}. */
+  private static Hash readHash(long[] row, int start) {
+    return (row[start] | row[start + 1] | row[start + 2] | row[start + 3]) == 0
+        ? Hash.ZERO
+        : new Hash(row[start], row[start + 1], row[start + 2], row[start + 3]);
+  }
+
+  /** Writes {@link #WORD_COUNT} words to {@code row}, from {@code start}. */
+  public void writeTo(long[] row, int start) {
+    int word = start;
+    row[word++] = parent;
+    row[word++] = firstSequence;
+    row[word++] = startPosition;
+    row[word++] = maxTimestamp;
+    row[word++] = lastSequence;
+    row[word++] =
+        (isSuperseded ? SUPERSEDED_FLAG : 0)
+            | (isReasonReversed ? REASON_REVERSED_FLAG : 0)
+            | (isFloorMigrated ? MIGRATED_FLAG : 0)
+            | ((long) originReason.code << REASON_SHIFT)
+            | ((long) kind.code << KIND_SHIFT)
+            | ((floorTimestamp + 1) << TIMESTAMP_SHIFT)
+            | (isAfterGap ? 2 : 0);
+    row[word++] = floorSequence;
+    row[word++] = floorClock;
+    for (Hash hash : new Hash[] {lastHash, floorHash, originHash}) {
+      row[word++] = hash.word0();
+      row[word++] = hash.word1();
+      row[word++] = hash.word2();
+      row[word++] = hash.word3();
     }
   }
 

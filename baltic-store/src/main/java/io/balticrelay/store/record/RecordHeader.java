@@ -84,8 +84,6 @@ public record RecordHeader(
           | FLOOR_TIMESTAMP_FLAG
           | (FeedFloor.Reason.PRUNED.code << REASON_SHIFT);
 
-  private static final int CREDENTIAL_BYTES =
-      Credential.PUBLIC_KEY_BYTES + Credential.SIGNATURE_BYTES;
   private static final byte[] NO_CREDENTIAL = {};
 
   /** Creates a header whose placements the caller fills in, and which has no sizes yet. */
@@ -155,13 +153,13 @@ public record RecordHeader(
     }
     int gapSalt = (flags & GAP_SALT_FLAG) == 0 ? 0 : reader.readInt();
     int previousShortHash = firstSequence == 1 ? 0 : reader.readInt();
-    byte[] credential = firstSequence == 1 ? reader.readBytes(CREDENTIAL_BYTES) : NO_CREDENTIAL;
+    byte[] credential = firstSequence == 1 ? reader.readBytes(Credential.BYTES) : NO_CREDENTIAL;
     int minCount = format == 3 && firstSequence > 1 ? 0 : 1;
     int count =
         (int)
             WireReader.requireRange(
                 "messageCount", reader.readVarint(), minCount, MessageRange.MAX_MESSAGE_COUNT);
-    credential = count == 0 ? reader.readBytes(CREDENTIAL_BYTES) : credential;
+    credential = count == 0 ? reader.readBytes(Credential.BYTES) : credential;
     long floorClock = count == 0 ? reader.readLong() : 0;
     long floorTimestamp =
         (flags & FLOOR_TIMESTAMP_FLAG) == 0 ? floorClock : readTime(reader, floorClock);

@@ -3,10 +3,10 @@ package io.balticrelay.store.segment;
 import io.balticrelay.store.context.AppendFile;
 import io.balticrelay.store.context.StoreContext;
 import io.balticrelay.store.file.WriteAheadLog;
-import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -142,15 +142,15 @@ public final class ActiveSegment implements Closeable {
 
   private void writeEntries(long targetSize) {
     int entryCount = 0;
-    ByteArrayOutputStream entries = new ByteArrayOutputStream();
+    int byteCount = 0;
     for (IndexEntry entry : unwrittenEntries) {
       if (entry.recordEnd() > targetSize) {
         break;
       }
-      entries.write(entry.block(), 0, entry.block().length);
+      byteCount += entry.block().length;
       entryCount++;
     }
-    if (entryCount > 0 && tryAppendIndex(ByteBuffer.wrap(entries.toByteArray()))) {
+    if (entryCount > 0 && tryAppendIndex(joinEntries(byteCount))) {
       for (int removedCount = 0; removedCount < entryCount; removedCount++) {
         unwrittenEntries.remove();
       }
@@ -158,6 +158,15 @@ public final class ActiveSegment implements Closeable {
         syncIndex(targetSize);
       }
     }
+  }
+
+  /** Returns the first unwritten entries, which together have {@code byteCount} bytes. */
+  private ByteBuffer joinEntries(int byteCount) {
+    ByteBuffer bytes = ByteBuffer.allocate(byteCount);
+    for (Iterator<IndexEntry> entries = unwrittenEntries.iterator(); bytes.hasRemaining(); ) {
+      bytes.put(entries.next().block());
+    }
+    return ByteBuffer.wrap(bytes.array());
   }
 
   /** Closes the segment, and removes the records that no sync has covered. */

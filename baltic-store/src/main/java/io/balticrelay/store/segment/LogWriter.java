@@ -14,9 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Appends records to a log, and starts a new segment when the last one is full. */
 public final class LogWriter {
-  private static final ThreadLocal<ByteBuffer> RECORD_BUFFERS =
+  private static final ThreadLocal<byte[]> RECORD_BUFFERS =
       ThreadLocal.withInitial(
-          () -> ByteBuffer.allocate(RecordHeader.MAX_BLOCK_BYTES + RecordBody.MAX_BLOCK_BYTES));
+          () -> new byte[RecordHeader.MAX_BLOCK_BYTES + RecordBody.MAX_BLOCK_BYTES]);
 
   private final StoreContext context;
   private final SegmentDirectory directory;
@@ -50,8 +50,9 @@ public final class LogWriter {
       startSegment();
     }
     // The body comes first in time, because the header holds its size.
-    ByteBuffer record = RECORD_BUFFERS.get();
-    ((Buffer) record).clear().position(RecordHeader.MAX_BLOCK_BYTES);
+    byte[] bytes = RECORD_BUFFERS.get();
+    ByteBuffer record = ByteBuffer.wrap(bytes);
+    ((Buffer) record).position(RecordHeader.MAX_BLOCK_BYTES);
     if (range != null) {
       Blocks.writeBlock(record, writer -> RecordBody.writeRange(range, writer));
     }
@@ -61,9 +62,9 @@ public final class LogWriter {
     int end = record.position();
     ((Buffer) record).position(0);
     Blocks.writeBlock(record, header::writeTo);
-    byte[] headerBlock = Arrays.copyOf(record.array(), record.position());
+    byte[] headerBlock = Arrays.copyOf(bytes, record.position());
     int start = RecordHeader.MAX_BLOCK_BYTES - headerBlock.length;
-    System.arraycopy(headerBlock, 0, record.array(), start, headerBlock.length);
+    System.arraycopy(headerBlock, 0, bytes, start, headerBlock.length);
     ((Buffer) record).limit(end).position(start);
     segment.appendRecord(record, headerBlock);
     if (range != null) {
