@@ -177,30 +177,32 @@
         <version>3.6.4</version>
         <executions>
           <execution>
-            <id>desugar-lambdas</id>
+            <id>optimize-product</id>
             <phase>package</phase>
             <goals>
               <goal>java</goal>
             </goals>
             <configuration>
-              <mainClass>io.balticrelay.cli.packaging.LambdaDesugarer</mainClass>
+              <mainClass>io.balticrelay.cli.packaging.JarOptimizer</mainClass>
               <classpathScope>compile</classpathScope>
               <arguments>
                 <argument>${project.build.directory}/baltic/lib/baltic.jar</argument>
                 <argument>io/balticrelay</argument>
                 <argument>io/netty</argument>
                 <argument>org/conscrypt</argument>
+                <argument>com/google/protobuf</argument>
+                <argument>picocli</argument>
               </arguments>
             </configuration>
           </execution>
           <execution>
-            <id>desugar-testbed-lambdas</id>
+            <id>optimize-testbed</id>
             <phase>package</phase>
             <goals>
               <goal>java</goal>
             </goals>
             <configuration>
-              <mainClass>io.balticrelay.cli.packaging.LambdaDesugarer</mainClass>
+              <mainClass>io.balticrelay.cli.packaging.JarOptimizer</mainClass>
               <classpathScope>compile</classpathScope>
               <arguments>
                 <argument>${project.build.directory}/baltic/lib/baltic-testbed.jar</argument>

@@ -3,6 +3,7 @@ package io.balticrelay.cli.device;
 import io.balticrelay.cli.http.ApiServer;
 import io.balticrelay.node.Addresses;
 import io.balticrelay.node.BalticNode;
+import io.balticrelay.node.HistoryQuery;
 import io.balticrelay.node.identity.Authority;
 import io.balticrelay.protocol.identity.DeviceClass;
 import io.balticrelay.testbed.firewall.NatBehavior;
@@ -11,6 +12,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -19,7 +21,10 @@ import java.util.UUID;
 public final class TrainingNodes {
   private static final String ANY_PORT = "127.0.0.1:0";
   private static final String CHANNEL = "training";
+  private static final String OTHER_CHANNEL = "other";
   private static final int MESSAGE_COUNT = 200;
+
+  private static final Duration SYNC_TIMEOUT = Duration.ofSeconds(5);
 
   private final Path directory;
   private final Authority authority;
@@ -43,7 +48,11 @@ public final class TrainingNodes {
       phone.awaitMessageCount(CHANNEL, MESSAGE_COUNT + 1).join();
       child.sampleDevice();
       phone.close();
-      callApi(training.startNode("phone", NatBehavior.CONE));
+      BalticNode returnedPhone = training.startNode("phone", NatBehavior.CONE);
+      returnedPhone.postMessage(CHANNEL, new byte[1]);
+      returnedPhone.syncChannels(SYNC_TIMEOUT).join();
+      returnedPhone.readHistory(CHANNEL, HistoryQuery.NEWEST.withPreview()).join();
+      callApi(returnedPhone);
       child.stopDevice();
     } finally {
       training.nodes.forEach(BalticNode::close);
@@ -56,6 +65,8 @@ public final class TrainingNodes {
     startNode("laptop1", NatBehavior.CONE);
     startNode("laptop2", NatBehavior.CONE);
     BalticNode author = startNode("author", NatBehavior.CONE);
+    // The later messages depend on this one.
+    author.postMessage(OTHER_CHANNEL, new byte[1]).saved().join();
     for (int index = 1; index < MESSAGE_COUNT; index++) {
       author.postMessage(CHANNEL, new byte[1024]);
     }
@@ -66,7 +77,7 @@ public final class TrainingNodes {
     Path dataDirectory = directory.resolve(name);
     if (Files.notExists(dataDirectory)) {
       authority
-          .enrollDevice(name.equals("phone") ? DeviceClass.PHONE : DeviceClass.LAPTOP)
+          .enrollDevice(name.equals("phone") ? DeviceClass.PHONE : DeviceClass.LAPTOP, name)
           .saveIdentity(dataDirectory);
     }
     return dataDirectory;
@@ -77,7 +88,7 @@ public final class TrainingNodes {
     command.data.directory = enrollDevice(name);
     command.listenAddress = ANY_PORT;
     command.contacts = contacts;
-    command.channels = List.of(CHANNEL);
+    command.channels = List.of(CHANNEL, OTHER_CHANNEL);
     command.firewall = firewall;
     BalticNode node = command.startNode();
     nodes.add(node);

@@ -1,73 +1,50 @@
 package io.balticrelay.cli.packaging;
 
-import java.io.IOException;
-import java.nio.file.FileSystem;
-import java.nio.file.FileSystems;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
-import java.util.stream.Stream;
-import org.objectweb.asm.ClassReader;
-import org.objectweb.asm.ClassWriter;
+import java.util.Map;
+import java.util.Objects;
+import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.InvokeDynamicInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 
 /**
- * A build step that replaces the lambdas in a jar with ordinary classes, as Android's compiler
- * does. A node would otherwise link about 400 call sites through method handles at each start, even
- * with a class archive. See journal/decisions/process-start.md. It also applies {@link
- * RecordDesugarer}.
+ * Replaces lambdas with ordinary classes, as Android's compiler does. A node would otherwise link
+ * over a thousand call sites through method handles at each start, even with a class archive.
  */
-public final class LambdaDesugarer {
+final class LambdaDesugarer {
   private LambdaDesugarer() {}
 
-  /** Takes the jar, which is changed in place, and the package directories to process. */
-  public static void main(String[] arguments) throws IOException {
-    try (FileSystem jar = FileSystems.newFileSystem(Path.of(arguments[0]))) {
-      for (String directory : List.of(arguments).subList(1, arguments.length)) {
-        desugarDirectory(jar.getPath(directory));
-      }
-    }
-  }
-
-  static void desugarDirectory(Path directory) throws IOException {
-    try (Stream<Path> files = Files.walk(directory)) {
-      for (Path file : files.filter(path -> path.toString().endsWith(".class")).toList()) {
-        desugarClass(file);
-      }
-    }
-  }
-
-  private static void desugarClass(Path file) throws IOException {
-    ClassNode host = new ClassNode();
-    new ClassReader(Files.readAllBytes(file)).accept(host, 0);
-    int lambdaCount = 0;
-    for (MethodNode method : List.copyOf(host.methods)) {
-      for (AbstractInsnNode instruction : method.instructions.toArray()) {
-        if (instruction instanceof InvokeDynamicInsnNode callSite
-            && callSite.bsm.getOwner().equals("java/lang/invoke/LambdaMetafactory")
-            && callSite.bsm.getName().equals("metafactory")) {
-          LambdaClass lambda = new LambdaClass(host, callSite, lambdaCount);
-          if (lambda.isSupported()) {
-            lambdaCount++;
-            lambda.addBridgeToHost();
-            writeClass(lambda.createClass(), file);
-            method.instructions.set(callSite, lambda.createInstantiation());
+  /** Rewrites the call sites in {@code classes}, which are keyed by name, and adds the new ones. */
+  static void desugarClasses(Map<String, ClassNode> classes) {
+    for (ClassNode host : List.copyOf(classes.values())) {
+      int lambdaCount = 0;
+      for (MethodNode method : host.methods) {
+        for (AbstractInsnNode instruction : method.instructions.toArray()) {
+          if (instruction instanceof InvokeDynamicInsnNode callSite
+              && callSite.bsm.getOwner().equals("java/lang/invoke/LambdaMetafactory")
+              && callSite.bsm.getName().equals("metafactory")) {
+            LambdaClass lambda = new LambdaClass(host, callSite, lambdaCount++);
+            ClassNode type = lambda.createClass();
+            addToNest(type, host, classes);
+            classes.put(type.name, type);
+            method.instructions.insert(callSite, lambda.createInstantiation(method.maxLocals));
+            method.instructions.remove(callSite);
           }
         }
       }
     }
-    if (RecordDesugarer.desugarMethods(host) || lambdaCount > 0) {
-      writeClass(host, file);
-    }
   }
 
-  private static void writeClass(ClassNode type, Path siblingFile) throws IOException {
-    ClassWriter writer = new ClassWriter(ClassWriter.COMPUTE_MAXS);
-    type.accept(writer);
-    String simpleName = type.name.substring(type.name.lastIndexOf('/') + 1);
-    Files.write(siblingFile.resolveSibling(simpleName + ".class"), writer.toByteArray());
+  /** Lets {@code member} call the private methods that {@code host} can call. */
+  private static void addToNest(ClassNode member, ClassNode host, Map<String, ClassNode> classes) {
+    ClassNode nestHost =
+        host.nestHostClass == null ? host : Objects.requireNonNull(classes.get(host.nestHostClass));
+    // The JVM ignores the nests of older class files.
+    nestHost.version = Math.max(nestHost.version, Opcodes.V11);
+    nestHost.visitNestMember(member.name);
+    member.version = nestHost.version;
+    member.visitNestHost(nestHost.name);
   }
 }

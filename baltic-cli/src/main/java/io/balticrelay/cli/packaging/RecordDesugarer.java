@@ -34,27 +34,22 @@ final class RecordDesugarer {
     code = new GeneratorAdapter(method, method.access, method.name, method.desc);
   }
 
-  /** Returns whether a method of {@code type} was replaced. */
-  static boolean desugarMethods(ClassNode type) {
-    boolean isChanged = false;
+  static void desugarMethods(ClassNode type) {
     for (MethodNode method : type.methods) {
       for (AbstractInsnNode instruction : method.instructions.toArray()) {
         if (instruction instanceof InvokeDynamicInsnNode callSite
             && callSite.bsm.getOwner().equals("java/lang/runtime/ObjectMethods")
             && (callSite.name.equals("equals") || callSite.name.equals("hashCode"))) {
           method.instructions.clear();
-          method.localVariables = null;
           RecordDesugarer desugarer = new RecordDesugarer(method, callSite);
           if (callSite.name.equals("equals")) {
             desugarer.generateEquals();
           } else {
             desugarer.generateHashCode();
           }
-          isChanged = true;
         }
       }
     }
-    return isChanged;
   }
 
   private void generateHashCode() {

@@ -15,22 +15,21 @@ class DesugaredJarIT {
       Path.of(System.getProperty("baltic.launcher")).getParent().resolveSibling("lib/baltic.jar");
 
   @Test
-  void everyLambdaClassAndItsHostPassVerification() throws Exception {
+  void everyRewrittenClassPassesVerification() throws Exception {
     try (JarFile jar = new JarFile(JAR.toFile());
         URLClassLoader loader =
             new URLClassLoader(
                 new URL[] {JAR.toUri().toURL()}, ClassLoader.getPlatformClassLoader())) {
-      List<String> lambdaNames =
+      List<String> names =
           jar.stream()
               .map(JarEntry::getName)
-              .filter(name -> name.contains("$$Desugared"))
+              .filter(name -> name.matches("(io|org/conscrypt|com/google|picocli)/.*\\.class"))
               .map(name -> name.replace(".class", "").replace('/', '.'))
               .toList();
 
-      assertThat(lambdaNames).hasSizeGreaterThan(500);
-      for (String name : lambdaNames) {
+      assertThat(names).filteredOn(name -> name.contains("$$Desugared")).hasSizeGreaterThan(500);
+      for (String name : names) {
         verifyClass(name, loader);
-        verifyClass(name.substring(0, name.indexOf("$$Desugared")), loader);
       }
     }
   }
@@ -38,7 +37,7 @@ class DesugaredJarIT {
   private static void verifyClass(String name, ClassLoader loader) throws ClassNotFoundException {
     try {
       // Reflection links the class, which throws VerifyError for invalid code.
-      assertThat(Class.forName(name, false, loader).getDeclaredMethods()).isNotEmpty();
+      assertThat(Class.forName(name, false, loader).getDeclaredMethods()).isNotNull();
     } catch (NoClassDefFoundError e) {
       assertThat(name).as("a class without its optional dependency").doesNotContain("balticrelay");
     }

@@ -16,6 +16,7 @@ import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -31,13 +32,13 @@ class LambdaDesugarerTest {
       }
     }
 
-    LambdaDesugarer.desugarDirectory(directory);
+    JarOptimizer.optimizeClasses(directory, List.of("io"));
 
     try (URLClassLoader loader = new URLClassLoader(new URL[] {directory.toUri().toURL()}, null);
         Stream<Path> files = Files.walk(directory)) {
       Object samples = loader.loadClass(Samples.class.getName()).getConstructor().newInstance();
       assertThat(((Supplier<?>) samples).get()).isEqualTo(new Samples().get());
-      assertThat(files.filter(file -> file.toString().contains("Samples$$Desugared"))).hasSize(10);
+      assertThat(files.filter(file -> file.toString().contains("Samples$$Desugared"))).hasSize(15);
     }
   }
 
@@ -65,6 +66,9 @@ class LambdaDesugarerTest {
       Function<String[], List<String>> arrayArgument = List::of;
       ToIntFunction<Character> unboxedArgument = Integer::signum;
       LongSupplier widenedResult = results::size;
+      ToLongFunction<Integer> widenedUnboxedArgument = Long::reverse;
+      ToLongFunction<List<Integer>> unboxedResult = Samples::getFirst;
+      Supplier<String> superReference = super::toString;
 
       discardedResult.accept("first");
       discardedWideResult.accept("1");
@@ -77,9 +81,21 @@ class LambdaDesugarerTest {
       results.add(arrayArgument.apply(new String[] {"a", "b"}));
       results.add(unboxedArgument.applyAsInt('a'));
       results.add(widenedResult.getAsLong());
+      results.add(widenedUnboxedArgument.applyAsLong(-2));
+      results.add(unboxedResult.applyAsLong(List.of(-5)));
+      results.add(superReference.get().contains("@"));
       results.add(createNameSupplier().get());
       results.add(getStatelessLambda().equals(getStatelessLambda()));
       return results;
+    }
+
+    @Override
+    public String toString() {
+      return "overridden";
+    }
+
+    private static <T> T getFirst(List<T> values) {
+      return values.get(0);
     }
 
     private String format(double value) {

@@ -34,7 +34,7 @@ class RecordDesugarerTest {
       Files.copy(input, classFile);
     }
 
-    LambdaDesugarer.desugarDirectory(directory);
+    JarOptimizer.optimizeClasses(directory, List.of("io"));
 
     assertThat(Files.readString(classFile, StandardCharsets.ISO_8859_1))
         .contains("java/util/Objects");

@@ -28,6 +28,7 @@ public final class NodeJvm {
     String classArchive = System.getProperty("baltic.classArchive");
     if (classArchive != null) {
       command.add("-XX:SharedArchiveFile=" + classArchive);
+      command.add("@" + Path.of(classArchive).resolveSibling("jvm.options"));
     }
     command.addAll(extraJvmOptions);
     command.addAll(List.of("-cp", System.getProperty("java.class.path"), mainClassName));
