@@ -46,6 +46,21 @@ class CongestionTest {
     assertThat(transfer.getDropPercent()).isLessThan(maxDropPercent);
   }
 
+  @ParameterizedTest
+  @CsvSource({"40, 650", "100, 470"})
+  void acknowledgesLongBurstsBehindDeepQueue(int queueMillis, int maxPacketsPerSecond) {
+    Transfer transfer = new Transfer(1, 8, 1, 70);
+    transfer.getDownlink().mbitPerSecond = 50;
+    transfer.getDownlink().queueMillis = queueMillis;
+    transfer.setLossPercent(0.1);
+    transfer.startTransfer();
+    VirtualHost receiver = transfer.receivers.get(0);
+    receiver.sentPacketCount = 0;
+
+    assertThat(transfer.measureGoodput(7000)).isGreaterThan(47);
+    assertThat(receiver.sentPacketCount / 7).isLessThan(maxPacketsPerSecond);
+  }
+
   private static Transfer startTransfer(int senderCount, int receiverCount, double mbitPerSecond) {
     Transfer transfer = new Transfer(1, senderCount, receiverCount, 60);
     VirtualLink bottleneck = receiverCount > 1 ? transfer.getUplink() : transfer.getDownlink();

@@ -15,6 +15,9 @@ final class CongestionController {
 
   private static final long MAX_BURST_MICROS = 32_000;
 
+  /** Below the burst allowance of common policers. Only a millisecond of data may exceed it. */
+  private static final int MAX_BURST_BYTES = 16 * Packet.MAX_BYTES;
+
   private static final int RESTART_WINDOW_BYTES = 10 * Packet.BASE_BYTES;
   private static final int MIN_WINDOW_BYTES = 4 * Packet.BASE_BYTES;
   private static final int MAX_WINDOW_BYTES = 8 << 20;
@@ -144,17 +147,31 @@ final class CongestionController {
   }
 
   /** Tells whether a queue or a policer has lately dropped packets. */
-  boolean isCongested() {
+  private boolean isCongested() {
     return fairShare.isActive() || isPoliced();
+  }
+
+  /** A short queue or a policer drops the end of a long burst. */
+  boolean needsShortBursts() {
+    return isPoliced() || (fairShare.isActive() && !isQueueDeep(busyMicros));
   }
 
   /**
    * One of several sources has a part of the receiver's rate, so its bursts queue for less than
-   * their duration. A short queue or a policer drops the end of a long burst.
+   * their duration.
    */
   long getBurstMicros() {
     long micros = Math.min(MAX_BURST_MICROS, BURST_MICROS * Math.max(2, sourceCount) / 2);
-    return isCongested() ? micros / 4 : micros;
+    return needsShortBursts() ? micros / 4 : micros;
+  }
+
+  /** A deep queue absorbs longer bursts, which need fewer acknowledgements. */
+  int getMaxBurstBytes(long nowMicros) {
+    return isQueueDeep(nowMicros) && !isPoliced() ? 2 * MAX_BURST_BYTES : MAX_BURST_BYTES;
+  }
+
+  private boolean isQueueDeep(long nowMicros) {
+    return nowMicros - deepQueueMicros < DEEP_QUEUE_MEMORY_MICROS;
   }
 
   private boolean isPoliced() {
@@ -186,7 +203,7 @@ final class CongestionController {
     return delayMicros - (growthMicros > DEEP_QUEUE_MICROS ? growthMicros : 0)
         > EMPTY_QUEUE_MICROS
             + Math.max(
-                isCongested() ? 0 : BURST_MICROS / Math.max(1, sourceCount / 3),
+                needsShortBursts() ? 0 : BURST_MICROS / Math.max(1, sourceCount / 3),
                 2_000_000L * Packet.MAX_BYTES / linkRate);
   }
 
@@ -231,7 +248,7 @@ final class CongestionController {
     model.inFlightBytes -= packet.byteCount;
     boolean hasQueue = isQueue(packet.queueMicros);
     // Deviation: a receiver's requests keep a deep queue, in which a phone's rare loss is random.
-    boolean isQueueDeep = nowMicros - deepQueueMicros < DEEP_QUEUE_MEMORY_MICROS;
+    boolean isQueueDeep = isQueueDeep(nowMicros);
     if (packet.sentMicros <= ignoredUntilMicros) {
       return;
     } else if (!losses.onLost(hasQueue, isQueueDeep)) {
