@@ -3,11 +3,14 @@ package io.balticrelay.testbed.fleet;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
 import java.io.Closeable;
 import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -42,6 +45,7 @@ final class RunRecord implements Closeable {
   }
 
   private final FileChannel channel;
+  private final OutputStream output;
   private final LongSupplier clock;
 
   /** Opens {@code file} for appending, after it has visited the entries and cut a torn tail. */
@@ -50,6 +54,7 @@ final class RunRecord implements Closeable {
     channel = FileChannel.open(file, StandardOpenOption.WRITE);
     long validBytes = readEntries(file, visitor);
     channel.truncate(validBytes).position(validBytes);
+    output = new BufferedOutputStream(Channels.newOutputStream(channel), 1 << 16);
   }
 
   /** Visits the entries up to the first damaged one, and returns their size in bytes. */
@@ -77,6 +82,7 @@ final class RunRecord implements Closeable {
     }
   }
 
+  /** Observations reach the file with the next entry of another kind, or the next sync. */
   synchronized void appendEntry(Kind kind, byte[] body) throws IOException {
     int length = MIN_ENTRY_BYTES + body.length;
     ByteBuffer entry = ByteBuffer.allocate(HEADER_BYTES + length);
@@ -86,13 +92,17 @@ final class RunRecord implements Closeable {
     writer.writeBytes(body);
     entry.putInt(0, length);
     entry.putInt(Integer.BYTES, computeChecksum(entry.slice(HEADER_BYTES, length)));
-    while (entry.hasRemaining()) {
-      channel.write(entry);
+    output.write(entry.array());
+    if (kind != Kind.OBSERVATIONS) {
+      output.flush();
     }
   }
 
   /** Makes the entries durable. Appends continue meanwhile. */
   void syncEntries() throws IOException {
+    synchronized (this) {
+      output.flush();
+    }
     channel.force(false);
   }
 
@@ -103,7 +113,7 @@ final class RunRecord implements Closeable {
   }
 
   @Override
-  public void close() throws IOException {
-    channel.close();
+  public synchronized void close() throws IOException {
+    output.close();
   }
 }

@@ -3,7 +3,6 @@ package io.balticrelay.testbed.nat;
 import java.net.Inet4Address;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
-import java.nio.ByteBuffer;
 
 /** IPv4 addresses as numbers, and the private addresses that every emulated LAN uses. */
 public final class Ipv4Addresses {
@@ -23,7 +22,8 @@ public final class Ipv4Addresses {
 
   public static InetAddress fromInt(int bits) {
     try {
-      return InetAddress.getByAddress(ByteBuffer.allocate(Integer.BYTES).putInt(bits).array());
+      return InetAddress.getByAddress(
+          new byte[] {(byte) (bits >> 24), (byte) (bits >> 16), (byte) (bits >> 8), (byte) bits});
     } catch (UnknownHostException e) {
       throw new IllegalStateException("4 bytes are a valid IPv4 address", e);
     }

@@ -130,8 +130,10 @@ final class SourceAddressRouter extends ChannelDuplexHandler {
 
   @Override
   public void flush(ChannelHandlerContext context) {
-    socketsToFlush.forEach(Channel::flush);
-    socketsToFlush.clear();
+    if (!socketsToFlush.isEmpty()) {
+      socketsToFlush.forEach(Channel::flush);
+      socketsToFlush.clear();
+    }
     context.flush();
   }
 
