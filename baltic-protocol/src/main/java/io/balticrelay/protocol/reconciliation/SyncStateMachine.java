@@ -334,8 +334,10 @@ final class SyncStateMachine {
   }
 
   private boolean isComparisonComplete() {
+    // The reply of a seed may wait in the socket of a stalled process.
+    long runningMillis = context.getRunningMillis();
     long nowMillis = context.getTimeMillis();
-    seedDeadlineMillis = Math.min(seedDeadlineMillis, nowMillis + SEED_TIMEOUT_MILLIS);
+    seedDeadlineMillis = Math.min(seedDeadlineMillis, runningMillis + SEED_TIMEOUT_MILLIS);
     if (!channel.isSettled()
         || hasWithheldOffers.getAsBoolean()
         || hasUnpenalizedPeer(missingFeeds::isComparisonInvalidated)) {
@@ -343,12 +345,12 @@ final class SyncStateMachine {
     }
     LanState lan = context.getOverlay().getLanState();
     if (lan.isLanOnly() && lan.mayReachFleet()) {
-      seedDeadlineMillis = nowMillis + SEED_TIMEOUT_MILLIS;
+      seedDeadlineMillis = runningMillis + SEED_TIMEOUT_MILLIS;
       return false;
     }
     comparisonStartMillis = Math.min(comparisonStartMillis, nowMillis);
     if (sourceWait.isRelayed()) {
-      seedDeadlineMillis = nowMillis + SEED_TIMEOUT_MILLIS;
+      seedDeadlineMillis = runningMillis + SEED_TIMEOUT_MILLIS;
       context.getOverlay().requestLink(channel.getId());
       return false;
     }
@@ -359,13 +361,13 @@ final class SyncStateMachine {
     }
     if (lan.isEntryPending()) {
       // The peers may have returned with this member, and lack the same messages.
-      seedDeadlineMillis = nowMillis + SEED_TIMEOUT_MILLIS;
+      seedDeadlineMillis = runningMillis + SEED_TIMEOUT_MILLIS;
       return false;
     }
     boolean hasBusySource =
         channel.countPeers(peer -> isBusySource(peer) || isAwaitedExit(peer)) > 0;
     boolean hasNoPeer = channel.getPeers().isEmpty();
-    boolean isTimedOut = nowMillis >= seedDeadlineMillis;
+    boolean isTimedOut = runningMillis >= seedDeadlineMillis;
     if (isTimedOut
         && !hasBusySource
         && (hasNoPeer || channel.countPeers(ChannelPeer::isCompared) > 0)) {

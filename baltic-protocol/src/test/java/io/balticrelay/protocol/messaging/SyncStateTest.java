@@ -304,6 +304,21 @@ class SyncStateTest {
   }
 
   @Test
+  void stallsDoNotShortenTheWaitForACarrier() {
+    phone.hasUnlinkedCarrier = true;
+    fleet.linkDevices(phone, fleet.addDevice(DeviceClass.LAPTOP));
+
+    for (int elapsedMillis = 0; elapsedMillis < 28_000; elapsedMillis += 2) {
+      phone.stalledMillis++;
+      fleet.advanceTime(2);
+    }
+
+    assertThat(phone.getStatus().syncState()).isEqualTo(SyncState.UNKNOWN);
+    fleet.advanceTime(15_000);
+    assertThat(phone.getStatus().syncState()).isEqualTo(SyncState.CURRENT);
+  }
+
+  @Test
   void becomesCurrentAlthoughTheLinkToItsOnlyPeerFlaps() {
     phone.hasUnlinkedCarrier = true;
     fleet.linkDevices(phone, fleet.addDevice(DeviceClass.LAPTOP));
