@@ -285,6 +285,24 @@ class ContactComparisonTest {
   }
 
   @Test
+  void isolatedMemberSendsFewHandshakesAndStillFindsTheOnlyLiveContact() {
+    List<TestMember> contacts = network.addMembers(60, PUBLIC, LAPTOP);
+    TestMember phone = network.addMember(CONE, PHONE);
+    network.runFor(20_000);
+    contacts.forEach(contact -> contact.isRunning = false);
+    network.runFor(60_000);
+    long fullCount = phone.getCounter("contact_dials") - phone.transport.silentDialCount;
+
+    network.runFor(60_000);
+
+    assertThat(phone.getCounter("contact_dials") - phone.transport.silentDialCount - fullCount)
+        .isBetween(20L, 50L);
+    contacts.get(30).start();
+    network.runFor(ISOLATION_TIMEOUT_MILLIS);
+    assertThat(phone.getPeers()).isNotEmpty();
+  }
+
+  @Test
   void largeComponentDialsADeadContactAtHalfTheRate() {
     TestMember dead = network.addMembers(2, PUBLIC, LAPTOP).get(0);
     network.addMembers(40, CONE, LAPTOP);

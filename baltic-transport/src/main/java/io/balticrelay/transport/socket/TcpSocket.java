@@ -17,6 +17,9 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.handler.ssl.SslHandshakeTimeoutException;
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -37,17 +40,26 @@ final class TcpSocket extends ChannelInboundHandlerAdapter implements Network.So
   private static final WriteBufferWaterMark QUEUE_LIMITS =
       new WriteBufferWaterMark(Network.MAX_TCP_QUEUE_BYTES, Network.MAX_TCP_QUEUE_BYTES);
 
+  private static final String HANDLER_NAME = "packets";
+
   private final NettyNetwork network;
   final Channel channel;
   private final InetSocketAddress peer;
-  private final SSLEngine engine;
   private final ClientHelloGate.@Nullable Client clientGate;
+
+  /** Null until a client has connected. Most dials of a device without a network never do. */
+  private @Nullable SSLEngine engine;
+
+  /** The encoded packets that wait for {@link #engine}. */
+  private final List<ByteBuf> earlyPackets = new ArrayList<>(0);
+
+  private int earlyByteCount;
   private boolean isAuthenticated;
   long lastReadMicros;
   private Connection.@Nullable Failure failure;
 
   TcpSocket(NettyNetwork network, Channel channel, InetSocketAddress peer, boolean isClient) {
-    engine = network.security.createTcpEngine(isClient);
+    engine = isClient ? null : network.security.createTcpEngine(false);
     clientGate = isClient ? new ClientHelloGate.Client(network.security) : null;
     this.network = network;
     this.channel = channel;
@@ -62,20 +74,41 @@ final class TcpSocket extends ChannelInboundHandlerAdapter implements Network.So
     if (byteHandler != null) {
       channel.pipeline().addLast(byteHandler);
     }
+    channel.pipeline().addLast(HANDLER_NAME, this);
+    if (engine != null) {
+      addTlsHandlers(new ClientHelloGate.Server(network.security), engine);
+    }
+  }
+
+  private void addTlsHandlers(ChannelHandler gate, SSLEngine tlsEngine) {
     channel
         .pipeline()
-        .addLast(
-            clientGate == null ? new ClientHelloGate.Server(network.security) : clientGate,
-            new SslHandler(engine),
+        .addBefore(HANDLER_NAME, null, gate)
+        .addBefore(HANDLER_NAME, null, new SslHandler(tlsEngine))
+        .addBefore(
+            HANDLER_NAME,
+            null,
             new LengthFieldBasedFrameDecoder(
-                Short.BYTES + Packet.MAX_BYTES, 0, Short.BYTES, 0, Short.BYTES),
-            this);
+                Short.BYTES + Packet.MAX_BYTES, 0, Short.BYTES, 0, Short.BYTES));
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    if (clientGate != null) {
+      engine = network.security.createTcpEngine(true);
+      addTlsHandlers(clientGate, engine);
+      earlyPackets.forEach(channel::write);
+      earlyPackets.clear();
+    }
   }
 
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event instanceof SslHandshakeCompletionEvent completion) {
-      MemberId member = completion.isSuccess() ? network.security.verifyPeer(engine) : null;
+      MemberId member =
+          completion.isSuccess()
+              ? network.security.verifyPeer(Objects.requireNonNull(engine))
+              : null;
       failure = diagnoseHandshake(completion.cause());
       if (member != null && failure == null) {
         isAuthenticated = true;
@@ -92,7 +125,9 @@ final class TcpSocket extends ChannelInboundHandlerAdapter implements Network.So
     if (clientGate == null || !clientGate.hasAnswer) {
       return null;
     } else if (cause == null) {
-      return network.security.isLegacyPeer(engine) ? Connection.Failure.VERSION_MISMATCH : null;
+      return network.security.isLegacyPeer(Objects.requireNonNull(engine))
+          ? Connection.Failure.VERSION_MISMATCH
+          : null;
     } else if (clientGate.isDenied) {
       return Connection.Failure.UNTRUSTED_PEER;
     }
@@ -117,7 +152,11 @@ final class TcpSocket extends ChannelInboundHandlerAdapter implements Network.So
   /** Netty reports this in a task of its own, also after a failed connect. */
   @Override
   public void channelUnregistered(ChannelHandlerContext context) {
-    network.security.releaseEngine(engine);
+    earlyPackets.forEach(ByteBuf::release);
+    earlyPackets.clear();
+    if (engine != null) {
+      network.security.releaseEngine(engine);
+    }
     network.transport.onSocketClosed(this, failure);
   }
 
@@ -129,10 +168,18 @@ final class TcpSocket extends ChannelInboundHandlerAdapter implements Network.So
 
   @Override
   public void sendPacket(Packet packet, InetSocketAddress recipient) {
-    if (channel.isWritable()) {
+    if (engine == null
+        ? channel.isOpen() && earlyByteCount < Network.MAX_TCP_QUEUE_BYTES
+        : channel.isWritable()) {
       network.sentBytes += packet.getByteCount() + PACKET_OVERHEAD_BYTES;
       ByteBuf bytes = channel.alloc().directBuffer(Short.BYTES + packet.getByteCount());
-      channel.write(PacketCodec.encodePacket(packet, bytes.writeShort(packet.getByteCount())));
+      PacketCodec.encodePacket(packet, bytes.writeShort(packet.getByteCount()));
+      if (engine == null) {
+        earlyByteCount += bytes.readableBytes();
+        earlyPackets.add(bytes);
+      } else {
+        channel.write(bytes);
+      }
       // NIO discards what is flushed before the connect completes, the ClientHello included.
       if (isAuthenticated) {
         network.requestFlush(channel);
