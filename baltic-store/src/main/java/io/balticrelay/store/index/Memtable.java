@@ -205,12 +205,15 @@ final class Memtable implements RowSource {
     return entry != null;
   }
 
+  /** Takes a {@code group} that is in the order of its OFFSET or FEED rows already. */
   private static RowCursor sortRows(List<Entry> group, long kind) {
     List<long[]> sorted = new ArrayList<>();
     for (Entry entry : group) {
       entry.emitRows(kind, sorted);
     }
-    sorted.sort(RowCursor::compareRows);
+    if (kind == Rows.POST) {
+      sorted.sort(RowCursor::compareRows);
+    }
     return RowCursor.iterateRows(sorted);
   }
 

@@ -244,6 +244,7 @@ public final class SortedRun implements RowSource {
   private static final class TreeWriter {
     private final OutputStream output;
     private final List<List<long[]>> openPages = new ArrayList<>();
+    private byte[] buffer = {};
     private long position;
 
     TreeWriter(OutputStream output) {
@@ -252,6 +253,7 @@ public final class SortedRun implements RowSource {
     }
 
     void writeTree(RowCursor rows) throws IOException {
+      List<long[]> leaf = openPages.get(0);
       long rowCount = 0;
       int wordCount = 0;
       for (long[] row = rows.readRow(); row != null; row = rows.readRow()) {
@@ -259,7 +261,7 @@ public final class SortedRun implements RowSource {
           closePage(0);
           wordCount = 0;
         }
-        openPages.get(0).add(row);
+        leaf.add(row);
         wordCount += row.length;
         rowCount++;
       }
@@ -292,7 +294,10 @@ public final class SortedRun implements RowSource {
     }
 
     private int writePage(int height) throws IOException {
-      byte[] block = new RunPage(height, openPages.get(height)).encodeBlock();
+      RunPage page = new RunPage(height, openPages.get(height));
+      int maxBytes = page.getMaxContentBytes();
+      buffer = buffer.length < maxBytes ? new byte[2 * maxBytes] : buffer;
+      byte[] block = page.encodeBlock(buffer);
       output.write(block);
       position += block.length;
       openPages.get(height).clear();

@@ -1,10 +1,8 @@
 package io.balticrelay.store.row;
 
-import com.google.protobuf.CodedOutputStream;
 import io.balticrelay.protocol.wire.MalformedDataException;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.store.file.Blocks;
-import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -26,67 +24,69 @@ public record RunPage(int height, List<long[]> rows) {
   public static RunPage readFrom(WireReader reader) {
     int height = reader.readByte();
     ByteBuffer content = reader.readBuffer(Blocks.MAX_CONTENT_BYTES);
-    int[] index = {0};
     byte[] bytes = new byte[content.remaining()];
     content.get(bytes);
     List<long[]> rows = new ArrayList<>();
-    long[] previous = {};
-    while (index[0] < bytes.length) {
-      long length =
-          WireReader.requireRange(
-              "row length",
-              readVarint(bytes, index),
-              height == 0 ? 1 : KEY_LENGTH + 2,
-              bytes.length);
-      long[] row = Arrays.copyOf(previous, (int) length);
-      for (int column = 0; column < row.length; column++) {
-        long zigzag = readVarint(bytes, index);
-        row[column] += (zigzag >>> 1) ^ -(zigzag & 1);
+    long[] row = {};
+    // One loop without calls, which a node's JVM would not inline. Column -1 is a row's length.
+    int column = -1;
+    for (int position = 0; position < bytes.length || column >= 0; ) {
+      long value = 0;
+      byte next = -1;
+      for (int shift = 0; next < 0; shift += 7) {
+        if (position == bytes.length || shift >= Long.SIZE) {
+          throw new MalformedDataException(
+              "invalid varint at byte " + position + " of an index page");
+        }
+        next = bytes[position++];
+        value |= (long) (next & 0x7F) << shift;
       }
-      rows.add(row);
-      previous = row;
+      if (column < 0) {
+        WireReader.requireRange(
+            "row length", value, height == 0 ? 1 : KEY_LENGTH + 2, bytes.length);
+        row = Arrays.copyOf(row, (int) value);
+        rows.add(row);
+      } else {
+        row[column] += (value >>> 1) ^ -(value & 1);
+      }
+      column = column + 1 == row.length ? -1 : column + 1;
     }
     return new RunPage(height, rows);
   }
 
-  /**
-   * Advances {@code index[0]}. Protobuf's decoder needs three calls for each word, which a node's
-   * JVM does not inline.
-   */
-  private static long readVarint(byte[] bytes, int[] index) {
-    long value = 0;
-    for (int position = index[0], shift = 0;
-        position < bytes.length && shift < Long.SIZE;
-        shift += 7) {
-      byte next = bytes[position++];
-      value |= (long) (next & 0x7F) << shift;
-      if (next >= 0) {
-        index[0] = position;
-        return value;
-      }
+  /** Returns the size of a buffer that suffices for {@link #encodeBlock}. */
+  public int getMaxContentBytes() {
+    int wordCount = rows.size();
+    for (int index = rows.size() - 1; index >= 0; index--) {
+      wordCount += rows.get(index).length;
     }
-    throw new MalformedDataException("invalid varint at byte " + index[0] + " of an index page");
+    return wordCount * MAX_VARINT_BYTES;
   }
 
-  public byte[] encodeBlock() throws IOException {
-    int wordCount = rows.size();
-    for (long[] row : rows) {
-      wordCount += row.length;
-    }
-    byte[] content = new byte[wordCount * MAX_VARINT_BYTES];
-    CodedOutputStream output = CodedOutputStream.newInstance(content);
+  /** Takes a {@code buffer} of at least {@link #getMaxContentBytes}, which it overwrites. */
+  public byte[] encodeBlock(byte[] buffer) {
+    int position = 0;
     long[] previous = {};
-    for (long[] row : rows) {
-      output.writeUInt32NoTag(row.length);
-      for (int index = 0; index < row.length; index++) {
-        output.writeSInt64NoTag(row[index] - (index < previous.length ? previous[index] : 0));
+    for (int index = 0, count = rows.size(); index < count; index++) {
+      long[] row = rows.get(index);
+      for (int column = -1; column < row.length; column++) {
+        long value = row.length;
+        if (column >= 0) {
+          long difference = row[column] - (column < previous.length ? previous[column] : 0);
+          value = (difference << 1) ^ (difference >> (Long.SIZE - 1));
+        }
+        for (; (value & ~0x7FL) != 0; value >>>= 7) {
+          buffer[position++] = (byte) (value | 0x80);
+        }
+        buffer[position++] = (byte) value;
       }
       previous = row;
     }
+    ByteBuffer content = ByteBuffer.wrap(buffer, 0, position);
     return Blocks.encodeBlock(
         writer -> {
           writer.writeByte(height);
-          writer.writeBuffer(ByteBuffer.wrap(content, 0, output.getTotalBytesWritten()));
+          writer.writeBuffer(content);
         });
   }
 
