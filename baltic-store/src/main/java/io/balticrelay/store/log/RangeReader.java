@@ -16,6 +16,7 @@ import io.balticrelay.store.record.Extent;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Assembles signed ranges of one chain from the log's records. Not thread-safe. */
@@ -80,12 +81,17 @@ final class RangeReader {
     }
     // If the chain has no signature in reach, the first record's own end authenticates its prefix.
     MessageRange lastRecord = (end == null ? first : end).body().range();
+    Credential credential = selectCredential(firstSequence, first);
+    if (lastRecord.firstSequence() == firstSequence
+        && Objects.equals(credential, lastRecord.credential())) {
+      return new RangeResult(ReadStatus.OK, List.of(lastRecord)); // It has its encoding.
+    }
     MessageRange range =
         new MessageRange(
             chain.author(),
             firstSequence,
             first.body().getHash(first.index() - 1),
-            selectCredential(firstSequence, first),
+            credential,
             end == null
                 ? lastRecord.posts().subList(first.index(), lastRecord.posts().size())
                 : posts.subList(0, (int) (lastRecord.getLastSequence() - firstSequence + 1)),
