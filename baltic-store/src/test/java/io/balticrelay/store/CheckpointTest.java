@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -54,6 +55,42 @@ class CheckpointTest extends SmallStoreFixture {
     }
     assertThat(store.disk.openFileCount).isLessThanOrEqualTo(2 * FileCache.MAX_FILE_COUNT + 1);
     assertThat(weight).isLessThanOrEqualTo(TestStore.SMALL_LIMITS.getTotalMemtableBytes());
+  }
+
+  @Test
+  void postponesCheckpointUntilCatchUpHasEnded() throws IOException {
+    store.store.postponeDailyPass();
+    Iterator<TestMessage> feed = TestMessage.createTimedFeed(ALICE, 100).iterator();
+    for (int count = 0; count < 100 && !isMemtableFull(); count++) {
+      store.appendSingly(List.of(feed.next()));
+    }
+    assertThat(isMemtableFull()).isTrue();
+
+    for (int tick = 0; tick < 3; tick++) {
+      assertThat(TestStore.listFiles(store.directory, "checkpoint")).isEmpty();
+      store.store.runMaintenance();
+      store.runTasks();
+    }
+
+    assertThat(TestStore.listFiles(store.directory, "checkpoint")).hasSize(1);
+    assertThat(isMemtableFull()).isFalse();
+  }
+
+  @Test
+  void boundsMemtableDuringLongCatchUp() {
+    store.store.postponeDailyPass();
+
+    store.appendSingly(TestMessage.createTimedFeed(ALICE, 200));
+
+    assertThat(getMemtableWeight()).isLessThan(2L * TestStore.SMALL_LIMITS.memtableBytes());
+  }
+
+  private boolean isMemtableFull() {
+    return getMemtableWeight() >= TestStore.SMALL_LIMITS.memtableBytes();
+  }
+
+  private long getMemtableWeight() {
+    return store.store.getLog(CHANNEL).getOpenLog().getIndex().getMemtableWeight();
   }
 
   @Test

@@ -60,6 +60,9 @@ public record StoreContext(
     /** A memtable has grown. */
     void onMemtableGrowth();
 
+    /** Returns whether a catch-up is running, for which routine upkeep waits. */
+    boolean isUpkeepPostponed();
+
     /** Messages have expired, so no other file may keep their payloads. */
     void onPruning();
 

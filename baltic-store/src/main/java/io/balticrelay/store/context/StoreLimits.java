@@ -43,6 +43,14 @@ public record StoreLimits(
   }
 
   /**
+   * Returns {@code limitBytes}, a limit on memtables, as it applies during a catch-up. Checkpoints
+   * then wait for its end, unless it is long.
+   */
+  public static long extendLimit(long limitBytes, boolean isUpkeepPostponed) {
+    return isUpkeepPostponed ? limitBytes * 3 / 2 : limitBytes;
+  }
+
+  /**
    * A store must open on a full disk, so it keeps the rows that it cannot write up to this limit.
    */
   public boolean exceedsHeapShare(long weight) {

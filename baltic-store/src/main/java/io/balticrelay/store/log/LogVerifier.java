@@ -60,7 +60,7 @@ public final class LogVerifier {
     postponementEndTick = tick + POSTPONEMENT_TICK_COUNT;
   }
 
-  private boolean isPassPostponed() {
+  public boolean isPassPostponed() {
     return context.clock().getTickCount()
         <= Math.min(postponementEndTick, postponementStartTick + MAX_POSTPONED_TICK_COUNT);
   }

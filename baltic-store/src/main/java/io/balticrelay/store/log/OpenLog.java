@@ -4,6 +4,7 @@ import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.VerifiedRange;
 import io.balticrelay.store.context.StoreContext;
+import io.balticrelay.store.context.StoreLimits;
 import io.balticrelay.store.file.Disk;
 import io.balticrelay.store.file.UnreadableFileException;
 import io.balticrelay.store.index.ChannelIndex;
@@ -86,6 +87,7 @@ public final class OpenLog implements Closeable {
   private volatile boolean isRecoveryRequired;
   private volatile boolean isClosed;
   private boolean isCheckpointRequested;
+  private boolean isCheckpointPostponed;
   private boolean isCheckpointRunning;
   private boolean isPruning;
 
@@ -377,8 +379,8 @@ public final class OpenLog implements Closeable {
   /** Returns the action to run once the records so far are durable. */
   Runnable prepareCommit() {
     LogPrefix end = index.getEnd();
-    boolean isDue =
-        isCheckpointRequested || index.getMemtableWeight() >= context.limits().memtableBytes();
+    boolean isDue = isCheckpointRequested || isMemtableFull(context.listener().isUpkeepPostponed());
+    isCheckpointPostponed = !isDue && isMemtableFull(false);
     if (!isDue || isCheckpointRunning || isRecoveryRequired || isClosed) {
       return () -> publishRecords(end);
     }
@@ -389,6 +391,11 @@ public final class OpenLog implements Closeable {
       publishRecords(end);
       context.committer().runInBackground(() -> writeCheckpoint(changes));
     };
+  }
+
+  private boolean isMemtableFull(boolean isUpkeepPostponed) {
+    return index.getMemtableWeight()
+        >= StoreLimits.extendLimit(context.limits().memtableBytes(), isUpkeepPostponed);
   }
 
   private void publishRecords(LogPrefix end) {
@@ -412,6 +419,9 @@ public final class OpenLog implements Closeable {
   void runMaintenance() {
     checkSchedule.advanceTick(durableEnd.position());
     reportSlowOpeningCheck();
+    if (isCheckpointPostponed && !context.listener().isUpkeepPostponed()) {
+      requestCheckpoint();
+    }
     indexFileRepairer.runMaintenance(writer.getSegment());
     if (isPruningDeferred && !isPruning && !checkSchedule.isOpeningCheckPending()) {
       isPruningDeferred = false;
