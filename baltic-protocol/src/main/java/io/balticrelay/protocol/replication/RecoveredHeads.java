@@ -15,10 +15,8 @@ import io.balticrelay.protocol.port.StoreException;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -79,14 +77,9 @@ final class RecoveredHeads {
    * Returns the last message of the own {@code range} that the outbox has no record of, or null.
    */
   @Nullable Dependency findLastUnrecorded(ChannelId channel, MessageRange range) {
-    Outbox outbox = context.getStore().getOutbox();
-    Set<Integer> pendingTags = new HashSet<>();
-    if (range.posts().stream().anyMatch(post -> outbox.isPending(channel, post.id()))) {
-      outbox.getPendingPosts(channel).forEach(pending -> pendingTags.add(pending.getTag()));
-    }
     for (int index = range.posts().size() - 1; index >= 0; index--) {
       Post post = range.posts().get(index);
-      if (!isInOutbox(channel, post, pendingTags)) {
+      if (!isInOutbox(channel, post)) {
         MessageHeader header = post.header();
         return new Dependency(channel, range.firstSequence() + index, post.getTag())
             .withTimestamp(header == null ? 0 : header.timestampMillis());
@@ -99,11 +92,12 @@ final class RecoveredHeads {
    * A retry has another tag, and is no record. A failed read counts as one, since naming a later
    * post would form a cycle.
    */
-  private boolean isInOutbox(ChannelId channel, Post post, Set<Integer> pendingTags) {
+  private boolean isInOutbox(ChannelId channel, Post post) {
     try {
       Outbox outbox = context.getStore().getOutbox();
-      return outbox.isPending(channel, post.id())
-          ? pendingTags.contains(post.getTag())
+      Post pending = outbox.findPendingPost(channel, post.id());
+      return pending != null
+          ? pending.getTag() == post.getTag()
           : outbox.containsPost(channel, post.id());
     } catch (StoreException e) {
       return true;

@@ -19,6 +19,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A store in memory, whose writes and syncs can be made to fail. */
 final class FakeStore implements MessageStore, Outbox {
@@ -182,8 +183,8 @@ final class FakeStore implements MessageStore, Outbox {
   }
 
   @Override
-  public boolean isPending(ChannelId channel, long postId) {
-    return getPending(channel).containsKey(postId);
+  public @Nullable Post findPendingPost(ChannelId channel, long postId) {
+    return getPending(channel).get(postId);
   }
 
   @Override

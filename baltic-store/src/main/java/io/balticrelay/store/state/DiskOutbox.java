@@ -129,10 +129,6 @@ public final class DiskOutbox implements Outbox, CompactingLog.State, Closeable 
   }
 
   @Override
-  public boolean isPending(ChannelId channel, long postId) {
-    return findPendingPost(channel, postId) != null;
-  }
-
   public @Nullable Post findPendingPost(ChannelId channel, long postId) {
     return pendingPosts.getOrDefault(channel, Map.of()).get(postId);
   }

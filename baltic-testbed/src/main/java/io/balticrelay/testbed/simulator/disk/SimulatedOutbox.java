@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The outbox as an append-only list of records, with an index of its current state. */
 final class SimulatedOutbox implements Outbox {
@@ -81,8 +82,8 @@ final class SimulatedOutbox implements Outbox {
   }
 
   @Override
-  public boolean isPending(ChannelId channel, long postId) {
-    return pendingPosts.getOrDefault(channel, Map.of()).containsKey(postId);
+  public @Nullable Post findPendingPost(ChannelId channel, long postId) {
+    return pendingPosts.getOrDefault(channel, Map.of()).get(postId);
   }
 
   /** A crash before {@link #markSaved} always loses this write, and a later one never does. */
