@@ -7,6 +7,10 @@ import java.nio.ByteOrder;
 public final class Payloads {
   private static final long INCREMENT = 0x9E3779B97F4A7C15L;
 
+  /** A bulk copy is faster than a buffer's single reads, which a node's JVM does not inline. */
+  private static final ThreadLocal<long[]> WORD_BUFFERS =
+      ThreadLocal.withInitial(() -> new long[512]);
+
   private Payloads() {}
 
   public static byte[] createPayload(long postId, int size) {
@@ -27,9 +31,15 @@ public final class Payloads {
     ByteBuffer source = payload.duplicate().order(ByteOrder.LITTLE_ENDIAN);
     long state = mixBits(postId);
     long difference = 0;
+    long[] words = WORD_BUFFERS.get();
     while (source.remaining() >= Long.BYTES) {
-      state += INCREMENT;
-      difference |= source.getLong() ^ mixBits(state);
+      int wordCount = Math.min(words.length, source.remaining() / Long.BYTES);
+      source.asLongBuffer().get(words, 0, wordCount);
+      source.position(source.position() + wordCount * Long.BYTES);
+      for (int index = 0; index < wordCount; index++) {
+        state += INCREMENT;
+        difference |= words[index] ^ mixBits(state);
+      }
     }
     for (long tail = mixBits(state + INCREMENT); source.hasRemaining(); tail >>>= Byte.SIZE) {
       difference |= source.get() ^ (byte) tail;
