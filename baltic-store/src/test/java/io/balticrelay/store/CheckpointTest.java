@@ -6,6 +6,7 @@ import static io.balticrelay.store.TestStore.CHANNEL;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.balticrelay.protocol.identity.ChannelId;
+import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.VerifiedRange;
 import io.balticrelay.protocol.port.ChannelLog;
 import io.balticrelay.protocol.port.ReadStatus;
@@ -55,6 +56,32 @@ class CheckpointTest extends SmallStoreFixture {
     }
     assertThat(store.disk.openFileCount).isLessThanOrEqualTo(2 * FileCache.MAX_FILE_COUNT + 1);
     assertThat(weight).isLessThanOrEqualTo(TestStore.SMALL_LIMITS.getTotalMemtableBytes());
+  }
+
+  @Test
+  void keepsAllFeedsInMemoryOnlyAfterTheStart() throws IOException {
+    int authorCount = 400;
+    for (int author = 1; author <= authorCount; author++) {
+      store.appendChain(TestMessage.createTimedFeed(new MemberId(author), 1));
+    }
+    assertThat(store.syncStore()).isNull();
+    store.restartStore();
+    ChannelLog log = store.getLog();
+
+    assertThat(countBytesOfLookups(log, authorCount)).isZero();
+    for (int tick = 0; tick < 10; tick++) {
+      store.store.runMaintenance();
+    }
+    assertThat(countBytesOfLookups(log, authorCount)).isPositive();
+  }
+
+  private long countBytesOfLookups(ChannelLog log, int authorCount) {
+    store.disk.readBytes = 0;
+    for (int author = 1; author <= authorCount; author++) {
+      assertThat(log.countBranches(new MemberId(author))).isOne();
+    }
+    assertThat(log.countBranches(new MemberId(authorCount + 1))).isZero();
+    return store.disk.readBytes;
   }
 
   @Test

@@ -6,12 +6,15 @@ import io.balticrelay.protocol.message.Hash;
 import io.balticrelay.protocol.wire.WireWriter;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 
 /**
  * The byte strings that get signed. Each starts with its own versioned prefix, so a signature of
  * one kind is never valid as another kind, or in a TLS handshake.
  */
 final class Statements {
+  private static final byte[] MESSAGE_PREFIX = encodeStatement("message 1", new byte[0]);
+
   private Statements() {}
 
   static byte[] encodeCredential(byte[] devicePublicKey) {
@@ -27,7 +30,9 @@ final class Statements {
   }
 
   static byte[] encodeMessage(Hash messageHash) {
-    return encodeStatement("message 1", WireWriter.encodeValue(messageHash::writeTo));
+    byte[] statement = Arrays.copyOf(MESSAGE_PREFIX, MESSAGE_PREFIX.length + Hash.BYTES);
+    messageHash.writeTo(new WireWriter(statement, MESSAGE_PREFIX.length));
+    return statement;
   }
 
   static byte[] encodeStatement(String kind, byte[] subject) {

@@ -30,11 +30,16 @@ public class PrefixIndex<T> {
     buckets.add(new Bucket<>());
   }
 
-  /** Adds an item that the set lacks. */
-  public void addItem(T item) {
-    if (counts[1] >= MAX_MEAN_BUCKET_SIZE * buckets.size()) {
+  /** Saves the reorganizations of a growth to {@code itemCount} items. */
+  public void ensureCapacity(int itemCount) {
+    while (itemCount > MAX_MEAN_BUCKET_SIZE << bucketBitCount) {
       doubleBuckets();
     }
+  }
+
+  /** Adds an item that the set lacks. */
+  public void addItem(T item) {
+    ensureCapacity(counts[1] + 1);
     long key = keyFunction.applyAsLong(item);
     buckets.get(getBucketIndex(key)).addItem(key, item);
     updateTotals(key, item, 1);

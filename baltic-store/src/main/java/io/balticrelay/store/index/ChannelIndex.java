@@ -16,7 +16,6 @@ import io.balticrelay.store.record.Extent;
 import io.balticrelay.store.record.LogPrefix;
 import io.balticrelay.store.record.Placement;
 import io.balticrelay.store.record.RecordHeader;
-import io.balticrelay.store.row.RowCursor;
 import io.balticrelay.store.row.Rows;
 import io.balticrelay.store.segment.SegmentDirectory;
 import java.io.IOException;
@@ -362,6 +361,21 @@ public final class ChannelIndex {
     return false;
   }
 
+  /**
+   * Reads the checkpoint's feeds in one pass, if the store has room for them. The replay, the
+   * vector and the first catch-up would otherwise each read most of them.
+   */
+  public synchronized void loadFeeds() throws IOException {
+    if (context.pages().tryReserveFeeds(feeds.countRows())) {
+      feeds.loadFeeds();
+    }
+  }
+
+  /** Frees the memory of {@link #loadFeeds}. */
+  public synchronized void evictFeeds() {
+    feeds.evictFeeds();
+  }
+
   /** Adds a feed of the floor, before a rebuild replays the records above it. */
   public synchronized void addFloorFeed(Feed feed) {
     feeds.markModified(feed);
@@ -383,13 +397,8 @@ public final class ChannelIndex {
 
   /** Reads the heads of all feeds. No message may be lost yet. */
   public synchronized void buildVector() throws IOException {
-    RowCursor rows = feeds.scanUnchangedRows();
-    for (long[] row = rows.readRow(); row != null; row = rows.readRow()) {
-      addToVector(Feed.fromRow(row));
-    }
-    for (Feed feed : feeds.listChangedFeeds()) {
-      addToVector(feed);
-    }
+    heads.ensureCapacity(feeds.countCachedFeeds());
+    feeds.visitFeeds(this::addToVector);
   }
 
   /** Adds a planned record that has just been written. */

@@ -5,7 +5,6 @@ import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.store.row.RowCursor;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -14,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A channel's feeds. Memory holds those that the checkpoint's runs lack or that have lost messages,
- * and a few recently used ones. Not thread-safe.
+ * and a few recently used ones; during a start it may hold all. Not thread-safe.
  */
 final class FeedTable {
   /** A feed's row is keyed by its author. */
@@ -30,6 +29,9 @@ final class FeedTable {
 
   private RunList runs;
 
+  /** Whether memory holds every feed. */
+  private boolean isComplete;
+
   FeedTable(RunList runs) {
     this.runs = runs;
   }
@@ -38,7 +40,7 @@ final class FeedTable {
     Feed feed = modifiedFeeds.get(author);
     feed = feed != null ? feed : frozenFeeds.get(author);
     feed = feed != null ? feed : cachedFeeds.get(author);
-    long[] row = feed == null ? runs.findRow(author.value()) : null;
+    long[] row = feed == null && !isComplete ? runs.findRow(author.value()) : null;
     if (row != null) {
       feed = Feed.fromRow(row);
       cachedFeeds.put(author, feed);
@@ -53,22 +55,57 @@ final class FeedTable {
     }
   }
 
-  /** Returns the rows of the feeds that are unchanged since the runs were written. */
-  RowCursor scanUnchangedRows() throws IOException {
-    RowCursor rows = runs.mergeRows(0, List.of(), KEY_LENGTH);
-    return () -> {
-      long[] row = rows.readRow();
-      while (row != null && isChanged(new MemberId(row[0]))) {
-        row = rows.readRow();
-      }
-      return row;
-    };
+  /** Returns an upper bound on the number of feeds in the runs. */
+  long countRows() throws IOException {
+    long rowCount = 0;
+    for (SortedRun run : runs.runs()) {
+      rowCount += run.readRowCount();
+    }
+    return rowCount;
   }
 
-  Collection<Feed> listChangedFeeds() {
-    Map<MemberId, Feed> feeds = new HashMap<>(frozenFeeds);
-    feeds.putAll(modifiedFeeds);
-    return feeds.values();
+  int countCachedFeeds() {
+    return cachedFeeds.size() + modifiedFeeds.size();
+  }
+
+  /** Keeps all feeds of the runs until {@link #evictFeeds}. No feed may be in memory yet. */
+  void loadFeeds() throws IOException {
+    scanRuns(feed -> cachedFeeds.put(feed.getAuthor(), feed));
+    isComplete = true;
+  }
+
+  void evictFeeds() {
+    isComplete = false;
+    BoundedCollections.evictEldest(cachedFeeds, MAX_CACHED_COUNT);
+  }
+
+  /** Passes each feed once to {@code visitor}. */
+  void visitFeeds(Visitor visitor) throws IOException {
+    if (isComplete) {
+      for (Feed feed : new ArrayList<>(cachedFeeds.values())) {
+        visitor.visitFeed(feed);
+      }
+    } else {
+      scanRuns(visitor);
+    }
+    for (Feed feed : frozenFeeds.values()) {
+      if (!modifiedFeeds.containsKey(feed.getAuthor())) {
+        visitor.visitFeed(feed);
+      }
+    }
+    for (Feed feed : modifiedFeeds.values()) {
+      visitor.visitFeed(feed);
+    }
+  }
+
+  /** Visits the feeds that are unchanged since the runs were written. */
+  private void scanRuns(Visitor visitor) throws IOException {
+    RowCursor rows = runs.mergeRows(0, List.of(), KEY_LENGTH);
+    for (long[] row = rows.readRow(); row != null; row = rows.readRow()) {
+      if (!isChanged(new MemberId(row[0]))) {
+        visitor.visitFeed(Feed.fromRow(row));
+      }
+    }
   }
 
   private boolean isChanged(MemberId author) {
@@ -85,6 +122,7 @@ final class FeedTable {
   /** Takes runs that have the rows of the last {@link #freezeRows}. */
   void installRuns(RunList newRuns) {
     runs = newRuns;
+    evictFeeds();
     for (Feed feed : frozenFeeds.values()) {
       if (feed.hasLostMessages()) {
         markModified(feed);
@@ -100,5 +138,9 @@ final class FeedTable {
     }
     rows.sort(RowCursor::compareRows);
     return rows;
+  }
+
+  interface Visitor {
+    void visitFeed(Feed feed) throws IOException;
   }
 }

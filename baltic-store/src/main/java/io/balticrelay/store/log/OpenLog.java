@@ -57,6 +57,9 @@ public final class OpenLog implements Closeable {
   /** A pruning proceeds in steps of this many segments, so that a restart loses little work. */
   private static final int PRUNING_STEP_SEGMENT_COUNT = 4;
 
+  /** Covers the search for peers, and the comparison that precedes a catch-up. */
+  private static final int LOADED_FEEDS_TICK_COUNT = 10;
+
   private static final int FLOOR_RETRY_TICK_COUNT = 10;
   private static final int CACHE_SEGMENT_COUNT = 24;
   private static final int RECORD_OVERHEAD_BYTES = 430;
@@ -110,6 +113,9 @@ public final class OpenLog implements Closeable {
 
   private boolean isCheckRequested;
 
+  /** The ticks since the opening that no catch-up has covered. */
+  private long upkeepTickCount;
+
   /** Whether a failed pruning step is repeated when the opening check has ended. */
   private boolean isPruningDeferred;
 
@@ -142,6 +148,7 @@ public final class OpenLog implements Closeable {
     tombstones = new Tombstones(context, directory.getPath());
     evictedMessages = new EvictedMessages(context, directory.getPath());
     index = new ChannelIndex(context, directory, checkpoint, this::reportDamage);
+    index.loadFeeds();
     floorFeeds.forEach(index::addFloorFeed);
     // Until the constructor ends, reported damage only collects in suspectSegments.
     isClosed = true;
@@ -419,8 +426,13 @@ public final class OpenLog implements Closeable {
   void runMaintenance() {
     checkSchedule.advanceTick(durableEnd.position());
     reportSlowOpeningCheck();
-    if (isCheckpointPostponed && !context.listener().isUpkeepPostponed()) {
-      requestCheckpoint();
+    if (!context.listener().isUpkeepPostponed()) {
+      if (isCheckpointPostponed) {
+        requestCheckpoint();
+      }
+      if (++upkeepTickCount == LOADED_FEEDS_TICK_COUNT) {
+        index.evictFeeds();
+      }
     }
     indexFileRepairer.runMaintenance(writer.getSegment());
     if (isPruningDeferred && !isPruning && !checkSchedule.isOpeningCheckPending()) {
