@@ -44,7 +44,6 @@
     <dependency>
       <groupId>org.ow2.asm</groupId>
       <artifactId>asm-commons</artifactId>
-      <version>9.9.1</version>
       <scope>provided</scope>
     </dependency>
     <dependency>

@@ -1,0 +1,56 @@
+package io.balticrelay.testbed.histories;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Counts what a {@link ShortReturn} costs. Most of its CPU time goes into loading, interpreting and
+ * compiling code, and so follows the numbers of classes and methods that it runs. The transport is
+ * simulated and not counted. See journal/decisions/fixed-cpu-time.md.
+ */
+class ReturnCostTest {
+  /** Those of classes and methods are 15% above their counts, and the others at least 25%. */
+  private static final Map<String, Long> LIMITS =
+      Map.of(
+          "classes",
+          710L,
+          "methods",
+          4_800L,
+          "compiled_methods",
+          1_730L,
+          "calls",
+          860_000L,
+          "links",
+          7L,
+          "handshakes",
+          9L,
+          "received_frames",
+          200L,
+          "received_bytes",
+          380_000L,
+          "sent_frames",
+          270L,
+          "sent_bytes",
+          26_000L);
+
+  @Test
+  void shortReturnStaysWithinItsLimits(@TempDir Path directory) throws Exception {
+    Callable<?> shortReturn =
+        (Callable<?>)
+            new CallCounter.Loader()
+                .loadClass(ShortReturn.class.getName())
+                .getConstructor(Path.class)
+                .newInstance(directory);
+
+    Map<?, ?> costs = (Map<?, ?>) shortReturn.call();
+
+    LIMITS.forEach(
+        (name, limit) ->
+            assertThat((Long) costs.get(name)).as("%s of %s", name, costs).isBetween(1L, limit));
+  }
+}
