@@ -34,6 +34,12 @@ import picocli.CommandLine.ScopeType;
     mixinStandardHelpOptions = true,
     versionProvider = BalticCommand.VersionProvider.class)
 final class BalticCommand {
+  static {
+    // Picocli would otherwise look for Groovy and load these packages, which no option uses.
+    System.setProperty("picocli.disable.closures", "true");
+    System.setProperty("picocli.converters.excludes", "java.sql.*,java.time.*");
+  }
+
   private BalticCommand() {}
 
   private static List<Object> createSubcommands() {

@@ -101,7 +101,7 @@ public final class TrainingNodes {
       ApiClient client = new ApiClient("http://" + Addresses.format(server.getAddress()), token);
       String path = ApiClient.getChannelPath(CHANNEL) + "/messages";
       client.postPayload(path, new byte[1], "key", ApiClient.RESPONSE_TIMEOUT_MILLIS, error -> {});
-      ApiClient.MAPPER.writeValueAsString(client.getStatus());
+      ApiClient.MAPPER.writeValueAsString(client.getStatus().toString());
       try (InputStream messages = client.openStream(path, false).body()) {
         messages.readAllBytes();
       }

@@ -25,11 +25,7 @@ public final class NodeJvm {
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(readOptions());
     command.add("-Djava.library.path=" + System.getProperty("java.library.path"));
-    String classArchive = System.getProperty("baltic.classArchive");
-    if (classArchive != null) {
-      command.add("-XX:SharedArchiveFile=" + classArchive);
-      command.add("@" + Path.of(classArchive).resolveSibling("jvm.options"));
-    }
+    command.addAll(getArchiveOptions("node"));
     command.addAll(extraJvmOptions);
     command.addAll(List.of("-cp", System.getProperty("java.class.path"), mainClassName));
     command.addAll(arguments);
@@ -38,10 +34,17 @@ public final class NodeJvm {
 
   /** Returns the extra options that select the launcher's archive for client commands. */
   public static List<String> getClientOptions() {
+    return getArchiveOptions("client");
+  }
+
+  /** The launcher writes each archive together with a file of further options. */
+  private static List<String> getArchiveOptions(String archiveName) {
     String classArchive = System.getProperty("baltic.classArchive");
-    return classArchive == null
-        ? List.of()
-        : List.of("-XX:SharedArchiveFile=" + Path.of(classArchive).resolveSibling("client.jsa"));
+    if (classArchive == null) {
+      return List.of();
+    }
+    Path prefix = Path.of(classArchive).resolveSibling(archiveName);
+    return List.of("-XX:SharedArchiveFile=" + prefix + ".jsa", "@" + prefix + ".options");
   }
 
   private static List<String> readOptions() {
