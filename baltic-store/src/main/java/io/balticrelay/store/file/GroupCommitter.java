@@ -8,7 +8,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Deque;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -37,6 +36,9 @@ public final class GroupCommitter {
 
   /** Concurrent syncs overlap their latency, and share the commits of a file system's journal. */
   private static final int MAX_WORKER_COUNT = 8;
+
+  private static final Syncable[] NO_FILES = {};
+  private static final Request[] NO_REQUESTS = {};
 
   private final Executor protocolExecutor;
   private final Executor diskExecutor;
@@ -199,10 +201,7 @@ public final class GroupCommitter {
   }
 
   private void startRoundIfIdle() {
-    if (runningRound != null
-        || isClosed
-        || !(hasUnrequestedWrites
-            || requests.stream().anyMatch(request -> !request.coversAny(hungChannels)))) {
+    if (runningRound != null || isClosed || !(hasUnrequestedWrites || hasAnswerableRequest())) {
       return;
     }
     hasUnrequestedWrites = false;
@@ -211,24 +210,31 @@ public final class GroupCommitter {
     while (!deferredWriters.isEmpty()) {
       deferredWriters.remove().run();
     }
-    List<Syncable> files = new ArrayList<>(modifiedFiles);
-    files.removeIf(file -> hungChannels.contains(file.getChannel()));
-    files.forEach(modifiedFiles::remove);
-    List<Syncable.Commit> commits = new ArrayList<>();
-    for (Syncable file : files) {
-      FileSync sync = new FileSync(file);
-      round.syncs.add(sync);
-      commits.add(sync.commit);
+    List<Syncable.Commit> commits = new ArrayList<>(modifiedFiles.size());
+    for (Syncable file : modifiedFiles.toArray(NO_FILES)) {
+      if (hungChannels.isEmpty() || !hungChannels.contains(file.getChannel())) {
+        modifiedFiles.remove(file);
+        FileSync sync = new FileSync(file);
+        round.syncs.add(sync);
+        commits.add(sync.commit);
+      }
     }
-    round.batch = files.isEmpty() ? null : wal.beginBatch(commits);
+    boolean hasWrites = !commits.isEmpty();
+    round.batch = hasWrites ? wal.beginBatch(commits) : null;
     if (round.batch != null) {
       round.syncs.add(0, new FileSync(round.batch));
     }
-    if (files.isEmpty()) {
-      round.runWorker();
-    } else {
+    if (hasWrites) {
       diskExecutor.execute(round::syncFiles);
+    } else {
+      round.runWorker();
     }
+  }
+
+  private boolean hasAnswerableRequest() {
+    return !requests.isEmpty()
+        && (hungChannels.isEmpty()
+            || requests.stream().anyMatch(request -> !request.coversAny(hungChannels)));
   }
 
   /**
@@ -245,14 +251,12 @@ public final class GroupCommitter {
 
   private void finishRound(Round round, @Nullable StoreException storeLoss) {
     try {
-      List<FileSync> syncs = new ArrayList<>(round.syncs);
-      syncs.removeIf(sync -> sync.isDetached);
-      finishSyncs(syncs, storeLoss);
-      List<Request> answered = new ArrayList<>(round.coveredRequests);
-      answered.removeIf(request -> request.coversAny(round.skippedChannels));
-      for (Request request : answered) {
-        requests.remove(request);
-        request.callback.onResult(request.failure);
+      finishSyncs(round.listAttachedSyncs(), storeLoss);
+      for (Request request : round.coveredRequests) {
+        if (!request.coversAny(round.skippedChannels)) {
+          requests.remove(request);
+          request.callback.onResult(request.failure);
+        }
       }
     } finally {
       runningRound = null;
@@ -282,13 +286,13 @@ public final class GroupCommitter {
       }
       sync.commit.finishCommit(isDurable);
     }
-    StoreException anyFailure =
-        storeLoss != null ? storeLoss : findFailure(failedSyncs, channel -> true);
-    if (anyFailure != null) {
-      failureListener.accept(anyFailure);
+    if (failedSyncs.isEmpty() && storeLoss == null) {
+      return;
     }
+    failureListener.accept(
+        storeLoss != null ? storeLoss : Objects.requireNonNull(failedSyncs.get(0).failure));
     // A failure also discards the writes that later requests cover.
-    for (Request request : anyFailure == null ? List.<Request>of() : requests) {
+    for (Request request : requests) {
       if (request.failure == null) {
         request.failure =
             storeLoss != null ? storeLoss : findFailure(failedSyncs, request.isCovered);
@@ -308,8 +312,8 @@ public final class GroupCommitter {
   }
 
   private final class Round {
-    final List<Request> coveredRequests = new ArrayList<>(requests);
-    final Set<@Nullable ChannelId> skippedChannels = new HashSet<>(hungChannels);
+    final Request[] coveredRequests = requests.toArray(NO_REQUESTS);
+    final List<@Nullable ChannelId> skippedChannels = new ArrayList<>(hungChannels);
     final List<FileSync> syncs = new ArrayList<>();
     final AtomicInteger nextIndex = new AtomicInteger();
 
@@ -321,6 +325,16 @@ public final class GroupCommitter {
 
     /** The first of {@link #syncs}, if the round uses the write-ahead log. */
     WriteAheadLog.@Nullable Batch batch;
+
+    /** A sync is detached only together with its channel. */
+    List<FileSync> listAttachedSyncs() {
+      if (skippedChannels.isEmpty()) {
+        return syncs;
+      }
+      List<FileSync> attached = new ArrayList<>(syncs);
+      attached.removeIf(sync -> sync.isDetached);
+      return attached;
+    }
 
     boolean isStalled() {
       return !overdueSyncs.isEmpty() && overdueSyncs.stream().anyMatch(FileSync::isRunning);
