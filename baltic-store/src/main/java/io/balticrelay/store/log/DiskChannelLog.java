@@ -660,9 +660,12 @@ public final class DiskChannelLog implements ChannelLog, Syncable, Closeable {
     }
   }
 
-  /** Returns the size of the channel's files, as of at most a second ago. */
+  /**
+   * Returns the size of the channel's files, as of at most a second ago. Outside a cache, a
+   * checkpoint or a compression may count only after 10 s.
+   */
   public long getStoredBytes() {
-    return budget.getStoredBytes(log);
+    return budget.estimateStoredBytes(log);
   }
 
   /** Returns a position in the record of the oldest own post that is not saved, or else the end. */

@@ -1,6 +1,7 @@
 package io.balticrelay.store.log;
 
 import io.balticrelay.store.context.StoreContext;
+import io.balticrelay.store.record.LogPrefix;
 import java.io.File;
 import java.util.Arrays;
 
@@ -11,11 +12,15 @@ final class LogBudget {
    */
   private static final int EXTERNAL_MESSAGE_BYTES = 48;
 
+  /** Clients poll the status, and a measurement reads the size of every file. */
+  private static final int MAX_ESTIMATED_TICK_COUNT = 10;
+
   private final StoreContext context;
   private long storedBytes;
   private long measuredTickCount = -1;
   private long measuredEndPosition = -1;
   private long measuredFloorPosition;
+  private long measuredHeaderBytes;
 
   LogBudget(StoreContext context) {
     this.context = context;
@@ -28,6 +33,7 @@ final class LogBudget {
   long getStoredBytes(OpenLog log) {
     long endPosition = log.getDurableEnd().position();
     long floorPosition = log.getIndex().getView().getFloor().position();
+    long headerBytes = log.getDurableEnd().headerBytes();
     if (measuredTickCount != context.clock().getTickCount()
         && (endPosition != measuredEndPosition || floorPosition != measuredFloorPosition)) {
       File[] files = log.getDirectory().getPath().toFile().listFiles();
@@ -37,8 +43,28 @@ final class LogBudget {
       // A pruning deletes its files after it has raised the floor.
       measuredEndPosition = log.isPruning() ? -1 : endPosition;
       measuredFloorPosition = floorPosition;
+      measuredHeaderBytes = headerBytes;
     }
     return storedBytes;
+  }
+
+  /**
+   * Like {@link #getStoredBytes}, but for a few seconds only adds the appends of a log that is no
+   * cache. Checkpoints and compression count after that.
+   */
+  long estimateStoredBytes(OpenLog log) {
+    LogPrefix end = log.getDurableEnd();
+    boolean isRecent =
+        measuredEndPosition > 0
+            && measuredEndPosition <= end.position()
+            && measuredFloorPosition == log.getIndex().getView().getFloor().position()
+            && context.clock().getTickCount() - measuredTickCount < MAX_ESTIMATED_TICK_COUNT;
+    return isRecent && !log.getDirectory().isCache()
+        ? storedBytes
+            + end.position()
+            - measuredEndPosition
+            + Math.max(0, end.headerBytes() - measuredHeaderBytes)
+        : getStoredBytes(log);
   }
 
   /**
