@@ -55,7 +55,10 @@ final class UplinkEstimator {
   /** A relay's links take any excess at once, so its limit rises slowly at first, as in CUBIC. */
   private static final double RELAY_DOUBLING_MICROS = 3_000_000;
 
-  private static final long CAPACITY_EXPIRY_MICROS = 60_000_000;
+  /** A relay's rate samples are exact only in the sum, since the measured queue rises in steps. */
+  private static final int RELAY_FIRST_SAMPLE_COUNT = 3;
+
+  static final long CAPACITY_EXPIRY_MICROS = 60_000_000;
   private static final long STALLED_CAPACITY_EXPIRY_MICROS = 3_000_000;
   private static final long DRAIN_CHECK_MICROS = 1_500_000;
 
@@ -70,15 +73,25 @@ final class UplinkEstimator {
   /** A process that sends little has few timers, and so notices only some of its stalls. */
   private static final long STALL_MEMORY_MICROS = 10_000_000;
 
+  /** An uplink that has had a queue of the target's length within this time needs no probes. */
+  private static final long DEEP_QUEUE_MEMORY_MICROS = 10_000_000;
+
+  /** A loss of one in this many delivered bytes starts the probes for a policer. */
+  private static final int SUSPECTED_LOSS_DIVISOR = 16;
+
+  final PolicerDetector policer;
   private final Collection<PacedConnection> connections;
   private final StallMeter stalls;
   private final long[] rates = new long[RATE_SAMPLE_COUNT];
+  private final DepartureCounter departures = new DepartureCounter();
   private long sampleCount;
   private long sampleStartMicros;
   private long untrackedBytes;
   private int saturatedCount;
   private long saturatedMicros;
+  private long busyMicros;
   private long relayedMicros = Long.MIN_VALUE;
+  private long deepQueueMicros = Long.MIN_VALUE / 2;
   private long saturatedRate;
   private long capacity;
   private long capacityExpiryMicros;
@@ -88,12 +101,14 @@ final class UplinkEstimator {
   private int limitedCount;
 
   private long queueMicros;
+  private long feedbackMicros;
   private double lossPercent;
   private UplinkStatus status = UplinkStatus.IDLE;
 
   private long drainStartMicros;
   private long drainStartQueueMicros;
   private long drainStartCapacity;
+  private boolean hasRelaySlowedDown;
 
   /** What the connections report for one interval. */
   private static final class Sample {
@@ -103,6 +118,7 @@ final class UplinkEstimator {
     long inFlightBytes;
     long urgentBytes;
     long queueMicros = Long.MAX_VALUE;
+    long minRoundTripMicros = Long.MAX_VALUE;
     int measuredCount;
     int lossyCount;
     int stalledPeerCount;
@@ -112,6 +128,7 @@ final class UplinkEstimator {
   UplinkEstimator(Collection<PacedConnection> connections, StallMeter stalls) {
     this.connections = connections;
     this.stalls = stalls;
+    policer = new PolicerDetector(connections);
   }
 
   /** Counts bytes whose delivery no peer reports: headers, acknowledgements and relayed packets. */
@@ -121,7 +138,12 @@ final class UplinkEstimator {
 
   /** Returns the rate that keeps the uplink's queue short, or 0 if no limit is needed. */
   long getRateLimit() {
-    return rateLimit;
+    return selectLowerRate(rateLimit, policer.getRateLimit());
+  }
+
+  /** Returns the lower of two rates, of which 0 means unknown. */
+  private static long selectLowerRate(long first, long second) {
+    return first == 0 || second == 0 ? first + second : Math.min(first, second);
   }
 
   void recordRelayedPacket() {
@@ -133,7 +155,7 @@ final class UplinkEstimator {
   }
 
   boolean isSaturatedRelay() {
-    return rateLimit > 0 && isRelay();
+    return getRateLimit() > 0 && isRelay();
   }
 
   UplinkStatus getStatus() {
@@ -154,19 +176,11 @@ final class UplinkEstimator {
       capacityExpiryMicros = STALLED_CAPACITY_EXPIRY_MICROS;
     }
     Sample sample = collectSample(nowMicros);
-    // A full uplink drops the same part of the untracked bytes, which are most of a relay's.
-    double deliveredFraction =
-        (sample.deliveredBytes + 1.0) / (sample.deliveredBytes + sample.lostBytes + 1.0);
-    rates[(int) (++sampleCount % RATE_SAMPLE_COUNT)] =
-        (sample.deliveredBytes + (long) (deliveredFraction * (double) untrackedBytes))
-            * 1_000_000
-            / elapsedMicros;
     boolean isLoaded =
         rateLimit > 0
             || sample.inFlightBytes + untrackedBytes * SAMPLE_MICROS / elapsedMicros / 2
                 >= MIN_LOAD_BYTES;
     sampleStartMicros = nowMicros;
-    untrackedBytes = 0;
 
     int connectionCount = sample.measuredCount + sample.idleConnections.size();
     boolean isConclusive =
@@ -179,6 +193,7 @@ final class UplinkEstimator {
     } else {
       queueMicros = isConclusive ? sample.queueMicros : Math.min(queueMicros, sample.queueMicros);
     }
+    recordRate(sample, elapsedMicros, nowMicros);
     rebaseForeignDelay(nowMicros);
     boolean isPoliced = isLoaded && isConclusive && 2 * sample.lossyCount > sample.measuredCount;
     saturatedCount = queueMicros >= SATURATED_QUEUE_MICROS || isPoliced ? saturatedCount + 1 : 0;
@@ -191,19 +206,57 @@ final class UplinkEstimator {
         && 2 * sample.stalledPeerCount > sample.measuredCount) {
       capacityExpiryMicros = STALLED_CAPACITY_EXPIRY_MICROS;
     }
+    updatePolicer(sample, nowMicros);
 
+    long knownCapacity = selectLowerRate(capacity, policer.getCapacity());
     long waitMicros =
-        rateLimit == 0
+        getRateLimit() == 0
             ? 0
             : queueMicros
                 + scheduler.getLiveWaitMicros(nowMicros)
-                + sample.urgentBytes * 1_000_000 / Math.max(capacity, MIN_RATE_LIMIT);
+                + sample.urgentBytes * 1_000_000 / Math.max(knownCapacity, MIN_RATE_LIMIT);
     status =
         new UplinkStatus(
-            capacity,
+            knownCapacity,
             getAverageRate(RATE_SAMPLE_COUNT),
             (int) Math.min(Integer.MAX_VALUE, waitMicros / 1000),
             (int) lossPercent);
+  }
+
+  private void recordRate(Sample sample, long elapsedMicros, long nowMicros) {
+    // Most of a relay's bytes are untracked. If they counted when they are sent, its capacity would
+    // follow its own limit, and the two would oscillate.
+    // The measured queue is that of a round trip ago.
+    feedbackMicros = sample.measuredCount == 0 ? feedbackMicros : sample.minRoundTripMicros;
+    long departedBytes =
+        departures.takeDepartedBytes(
+            untrackedBytes, isRelay() ? queueMicros + feedbackMicros : 0, nowMicros);
+    untrackedBytes = 0;
+    // A full uplink drops the same part of the untracked bytes.
+    double deliveredFraction =
+        (sample.deliveredBytes + 1.0) / (sample.deliveredBytes + sample.lostBytes + 1.0);
+    rates[(int) (++sampleCount % RATE_SAMPLE_COUNT)] =
+        (sample.deliveredBytes + (long) (deliveredFraction * (double) departedBytes))
+            * 1_000_000
+            / elapsedMicros;
+  }
+
+  private void updatePolicer(Sample sample, long nowMicros) {
+    deepQueueMicros = queueMicros >= TARGET_QUEUE_MICROS ? nowMicros : deepQueueMicros;
+    long averageRate = getAverageRate(RATE_SAMPLE_COUNT);
+    // Bursts between pauses overflow any queue, at an average far below the capacity.
+    boolean hasPaused = false;
+    for (long rate : rates) {
+      hasPaused |= 4 * rate < averageRate;
+    }
+    if (hasPaused
+        || nowMicros - deepQueueMicros < DEEP_QUEUE_MEMORY_MICROS
+        || 2 * sample.stalledPeerCount > sample.measuredCount) {
+      policer.discardMeasurement();
+    } else if (isRelay() || SUSPECTED_LOSS_DIVISOR * sample.lostBytes > sample.deliveredBytes) {
+      policer.suspectLoss(nowMicros);
+    }
+    policer.updateEstimate(averageRate, isRelay(), nowMicros);
   }
 
   private Sample collectSample(long nowMicros) {
@@ -240,6 +293,7 @@ final class UplinkEstimator {
       boolean isIgnored = ignoresRelayed && connection.getPath().isRelayed();
       if (isMeasured && !isIgnored) {
         sample.measuredCount++;
+        sample.minRoundTripMicros = Math.min(sample.minRoundTripMicros, roundTrip.getMinMicros());
         sample.lossyCount += 8 * lostBytes > deliveredBytes ? 1 : 0;
         sample.stalledPeerCount += sender.isPeerStalled() ? 1 : 0;
         sample.lostBytes += lostBytes;
@@ -280,7 +334,7 @@ final class UplinkEstimator {
     int pingCount =
         Math.min(idle.size(), Math.max(1, REQUIRED_CONNECTION_COUNT - sample.measuredCount));
     for (int index = 0; index < pingCount; index++) {
-      PacedConnection connection = idle.get((int) ((sampleCount + index) % idle.size()));
+      PacedConnection connection = idle.get((int) ((sampleCount + 1 + index) % idle.size()));
       connection.sender.requestPing();
       scheduler.requestTurn(connection);
     }
@@ -295,9 +349,13 @@ final class UplinkEstimator {
     if (isDraining && nowMicros - drainStartMicros < DRAIN_CHECK_MICROS + 2 * queueMicros) {
       return;
     }
-    if (isDraining
-        && queueMicros > drainStartQueueMicros * 9 / 10
-        && capacity < drainStartCapacity * 9 / 10) {
+    boolean isPersistent = isDraining && queueMicros > drainStartQueueMicros * 9 / 10;
+    boolean hasSlowedDown = capacity < drainStartCapacity * 9 / 10;
+    if (isPersistent && hasSlowedDown && isRelay() && !hasRelaySlowedDown) {
+      // A relay's first capacity includes the forwarded packets that the uplink has dropped.
+      hasRelaySlowedDown = true;
+      drainStartCapacity = capacity;
+    } else if (isPersistent && hasSlowedDown) {
       for (PacedConnection connection : connections) {
         if (connection.isEstablished() && connection.usesUplink()) {
           connection.sender.getRoundTrip().lengthenPath(queueMicros, nowMicros);
@@ -306,7 +364,8 @@ final class UplinkEstimator {
       queueMicros = 0;
       capacity = 0;
       rateLimit = 0;
-    } else if (!isDraining || queueMicros <= drainStartQueueMicros * 9 / 10) {
+    } else if (!isPersistent) {
+      hasRelaySlowedDown = false;
       drainStartCapacity = capacity;
     }
     drainStartMicros = nowMicros;
@@ -317,7 +376,8 @@ final class UplinkEstimator {
     if (isSaturated) {
       saturatedMicros = nowMicros;
       capacityExpiryMicros = CAPACITY_EXPIRY_MICROS;
-      limitedCount = rateLimit == 0 ? 1 : Math.min(limitedCount + 1, RATE_SAMPLE_COUNT);
+      int firstCount = isRelay() ? RELAY_FIRST_SAMPLE_COUNT : 1;
+      limitedCount = rateLimit == 0 ? firstCount : Math.min(limitedCount + 1, RATE_SAMPLE_COUNT);
       capacity = getAverageRate(limitedCount);
       saturatedRate = capacity;
       drainStartCapacity = Math.max(drainStartCapacity, capacity);
@@ -334,11 +394,16 @@ final class UplinkEstimator {
         capacity == 0 || ageMicros > capacityExpiryMicros
             ? 0
             : Math.max(capacity, getAverageRate(2));
-    if (rateLimit == 0
-        || ageMicros > (isRelay() ? RELAY_LIMIT_EXPIRY_MICROS : LIMIT_EXPIRY_MICROS)) {
+    // The senders back off after an overload, and keep a relay just below its capacity for long.
+    busyMicros = 3 * getAverageRate(2) > 2 * capacity ? nowMicros : busyMicros;
+    boolean isExpired =
+        isRelay()
+            ? nowMicros - Math.max(saturatedMicros, busyMicros) > RELAY_LIMIT_EXPIRY_MICROS
+            : ageMicros > LIMIT_EXPIRY_MICROS;
+    if (rateLimit == 0 || isExpired) {
       rateLimit = 0;
     } else if (isRelay()) {
-      double growth = ageMicros / RELAY_DOUBLING_MICROS;
+      double growth = Math.min(ageMicros, RELAY_LIMIT_EXPIRY_MICROS) / RELAY_DOUBLING_MICROS;
       rateLimit = (long) ((1 + growth * growth) * (double) capacity);
     } else {
       rateLimit = (long) (PROBE_GAIN * (double) Math.max(rateLimit, capacity));

@@ -91,8 +91,14 @@ final class UplinkProbe {
         uplink.lossPercent());
   }
 
-  /** Takes turns among the direct UDP paths to the nearest peers, which are rarely phones. */
   private @Nullable PacedConnection selectConnection() {
+    List<PacedConnection> candidates = listNearestPeers(connections, TRAIN_COUNT);
+    return candidates.isEmpty() ? null : candidates.get(connectionIndex++ % candidates.size());
+  }
+
+  /** Returns up to {@code maxCount} direct UDP paths to the nearest peers, rarely phones. */
+  static List<PacedConnection> listNearestPeers(
+      Collection<PacedConnection> connections, int maxCount) {
     List<PacedConnection> candidates = new ArrayList<>(connections);
     candidates.removeIf(
         connection ->
@@ -102,8 +108,6 @@ final class UplinkProbe {
                 || connection.getPath().isTcp()
                 || connection.getPath().isRelayed());
     candidates.sort((first, second) -> first.getRoundTripMillis() - second.getRoundTripMillis());
-    return candidates.isEmpty()
-        ? null
-        : candidates.get(connectionIndex++ % Math.min(TRAIN_COUNT, candidates.size()));
+    return candidates.subList(0, Math.min(maxCount, candidates.size()));
   }
 }

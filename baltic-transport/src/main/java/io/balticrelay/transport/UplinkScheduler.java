@@ -23,6 +23,10 @@ final class UplinkScheduler {
   private static final long MAX_DEBT_MICROS = 1_000_000;
 
   private static final long BURST_MICROS = 8000;
+
+  /** A policer's bucket must hold a burst, and the credit of a pause before it. */
+  private static final long POLICED_BURST_MICROS = 2000;
+
   private static final int MAX_BURST_BYTES = 40 * Packet.MAX_BYTES;
 
   /** After this time the thread reads its sockets before it sends more. */
@@ -136,8 +140,12 @@ final class UplinkScheduler {
       busyUntilMicros =
           Math.min(
               nowMicros + MAX_DEBT_MICROS,
-              Math.max(busyUntilMicros, nowMicros - BURST_MICROS) + costMicros);
+              Math.max(busyUntilMicros, nowMicros - getBurstMicros()) + costMicros);
     }
+  }
+
+  private long getBurstMicros() {
+    return estimator.policer.getRateLimit() > 0 ? POLICED_BURST_MICROS : BURST_MICROS;
   }
 
   void chargeRelayedPacket(int byteCount) {
@@ -202,7 +210,9 @@ final class UplinkScheduler {
   private void sendBursts(long startMicros) {
     long limit = estimator.getRateLimit();
     long burstBytes =
-        limit == 0 ? MAX_BURST_BYTES : Math.min(MAX_BURST_BYTES, limit * BURST_MICROS / 1_000_000);
+        limit == 0
+            ? MAX_BURST_BYTES
+            : Math.min(MAX_BURST_BYTES, limit * getBurstMicros() / 1_000_000);
     long nowMicros = startMicros;
     int queueIndex = 0;
     while (queueIndex < Chunk.LANE_COUNT) {
@@ -232,6 +242,7 @@ final class UplinkScheduler {
           flow.finishTag = virtualTime + (long) ((double) (chargedBytes - startBytes) / weight);
         }
         nowMicros = network.getTimeMicros();
+        estimator.policer.onBurstSent(chargedBytes - startBytes, nowMicros);
       }
       enqueueFlow(flow, nowMicros);
       queueIndex = 0;

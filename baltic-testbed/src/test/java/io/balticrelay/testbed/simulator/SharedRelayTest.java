@@ -27,7 +27,7 @@ class SharedRelayTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {100, 400})
+  @ValueSource(ints = {0, 21, 100, 400})
   void phoneWithoutUdpGetsTheLargestShare(int relayQueueMillis) {
     AccessLink relayLink = new AccessLink(200, 30, 10, 0, relayQueueMillis);
     scenario.addDevice(DeviceClass.LAPTOP, NatType.PUBLIC, relayLink, true, "office");

@@ -3,6 +3,7 @@ package io.balticrelay.transport.recovery;
 import io.balticrelay.transport.packet.Chunk;
 import io.balticrelay.transport.packet.DataPacket;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What the sender remembers of an ack-eliciting packet. */
 final class SentPacket {
@@ -20,6 +21,9 @@ final class SentPacket {
   boolean isInFlight;
 
   boolean isMtuProbe;
+
+  /** Counts the outcome if this is a loss probe. */
+  @Nullable LossSample lossSample;
 
   /** The queueing delay that the packet which overtook this one met, or -1. */
   long queueMicros = -1;
