@@ -23,6 +23,12 @@ public final class PathSelector {
   static final int RELAY_RETRY_MILLIS = 2000;
   private static final int MAX_AVOIDED_COUNT = 64;
 
+  /** The class of uplinks below 2 Mbit/s. */
+  private static final int MAX_WEAK_CLASS = 1;
+
+  /** A weak relay ranks like one that carries this many more links. */
+  private static final int WEAK_RELAY_COST = 8;
+
   /** The public members that this one knows. */
   public interface Contacts {
     /** Returns the paths to the contact {@code member}, which may be none. */
@@ -60,6 +66,11 @@ public final class PathSelector {
         && peer.isPublic()
         && session.isAlive()
         && !session.getConnection().getPath().isRelayed();
+  }
+
+  /** Returns whether the uplink of the public member {@code relay} is too slow for a catch-up. */
+  public static boolean isWeakRelay(Session relay) {
+    return relay.requireDescriptor().estimateUplinkClass() <= MAX_WEAK_CLASS;
   }
 
   /**
@@ -296,6 +307,7 @@ public final class PathSelector {
     }
     return (sharesFamily ? 0 : Short.MAX_VALUE)
         + (suspectedRelays.contains(relay.getPeer()) ? 2 : 0)
+        + (isWeakRelay(relay) ? WEAK_RELAY_COST : 0)
         + linkCount;
   }
 
