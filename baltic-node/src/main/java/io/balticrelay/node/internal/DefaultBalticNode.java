@@ -43,6 +43,7 @@ import io.balticrelay.protocol.port.MessageStore.SyncCallback;
 import io.balticrelay.protocol.replication.CopyProbe;
 import io.balticrelay.protocol.signaling.TooManyInvitesException;
 import io.balticrelay.protocol.sync.Digest;
+import io.balticrelay.store.DiskUsage;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -459,12 +460,13 @@ public final class DefaultBalticNode extends BalticNode {
   }
 
   private CompletableFuture<NodeStatus> readStatus(@Nullable CopyProbe probe) {
-    return engine
-        .diskReads
-        .supplyResult(engine.store::getDiskUsage)
-        .thenCompose(
-            usage ->
-                engine.calls.supplyResult(() -> StatusReader.readStatus(engine, usage, probe)));
+    DiskUsage recentUsage = engine.store.findRecentDiskUsage();
+    CompletableFuture<DiskUsage> measurement =
+        recentUsage != null
+            ? CompletableFuture.completedFuture(recentUsage)
+            : engine.diskReads.supplyResult(engine.store::getDiskUsage);
+    return measurement.thenCompose(
+        usage -> engine.calls.supplyResult(() -> StatusReader.readStatus(engine, usage, probe)));
   }
 
   @Override

@@ -41,6 +41,11 @@ public interface EagerPeerPolicy {
   /** Reports a missing message that {@code announcer} has supplied. Returns whether to graft it. */
   boolean onRepaired(ChannelPeer announcer);
 
-  /** Reconsiders the links. Called once a second, and when the channel's state changes. */
+  /** Reconsiders the links. Called periodically, and when the channel's state changes. */
   default void updateLinks() {}
+
+  /** Returns false while {@link #updateLinks} must run in each tick. */
+  default boolean isStable() {
+    return true;
+  }
 }

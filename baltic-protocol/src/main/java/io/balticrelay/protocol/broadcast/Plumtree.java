@@ -349,7 +349,12 @@ public final class Plumtree {
     policy.onNeighborDown(peer);
   }
 
-  /** Reconsiders the eager links. Called once a second, and when the root or the state changes. */
+  /** Returns false while {@link #updateTree} must run in each tick. */
+  public boolean isStable() {
+    return policy.isStable();
+  }
+
+  /** Reconsiders the eager links. Called periodically, and when the root or the state changes. */
   public void updateTree() {
     policy.updateLinks();
   }

@@ -143,8 +143,14 @@ public final class HolderScopes {
     return archivedUntilMillis.keySet();
   }
 
-  /** Recomputes the scopes of the carried {@code channels}. Returns whether they have changed. */
+  /**
+   * Recomputes the scopes of {@code channels}, which are carried. The scopes of other channels
+   * expire. Returns whether any has changed.
+   */
   public boolean updateScopes(Collection<Channel> channels, long nowMillis) {
+    if (channels.isEmpty() && carriedUntilMillis.isEmpty() && archivedUntilMillis.isEmpty()) {
+      return false;
+    }
     Set<ChannelId> previousCarried = new TreeSet<>(getCarriedScopes());
     Set<ChannelId> previousArchived = new TreeSet<>(getArchivedScopes());
     for (Channel channel : channels) {

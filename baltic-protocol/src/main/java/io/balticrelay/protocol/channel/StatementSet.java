@@ -64,10 +64,13 @@ public final class StatementSet implements ReconciledSet<Statement> {
   private final PrefixIndex<Entry> index =
       new PrefixIndex<>(Entry::fingerprint, Entry::fingerprint);
   private final Map<QuotaKey, Usage> usages = new HashMap<>();
+  private final Map<String, Integer> entryCountsByKind = new HashMap<>(4);
   private final List<Consumer<Statement>> listeners = new ArrayList<>();
 
   /** Null unless the channel is open, since only then the set is compared with peers. */
   private @Nullable Consumer<Runnable> checkQueue;
+
+  private boolean hasPrivateStatements;
 
   /** The outcome of {@link #addStatement}. */
   public enum AddResult {
@@ -161,7 +164,7 @@ public final class StatementSet implements ReconciledSet<Statement> {
   }
 
   public boolean hasPrivateStatements() {
-    return usages.keySet().stream().anyMatch(key -> key.category != Category.GENERAL);
+    return hasPrivateStatements;
   }
 
   public void setCheckQueue(Consumer<Runnable> checkQueue) {
@@ -172,6 +175,10 @@ public final class StatementSet implements ReconciledSet<Statement> {
    * Returns the statements of {@code kind}. The caller checks whether their signers may make them.
    */
   public List<Statement> getStatements(String kind) {
+    if (!entryCountsByKind.containsKey(kind)) {
+      // A large channel has a saved length of each author, which a feature it lacks must not scan.
+      return new ArrayList<>(0);
+    }
     List<Statement> statements = getItems(0, -1);
     statements.removeIf(statement -> !statement.kind().equals(kind));
     return statements;
@@ -296,6 +303,8 @@ public final class StatementSet implements ReconciledSet<Statement> {
     entriesByStateKey.put(entry.stateKey, entry);
     index.addItem(entry);
     QuotaKey key = QuotaKey.fromStatement(entry.statement);
+    hasPrivateStatements |= key.category != Category.GENERAL;
+    entryCountsByKind.merge(entry.statement.kind(), 1, Integer::sum);
     Usage usage = usages.computeIfAbsent(key, unused -> new Usage());
     usage.entries.add(entry);
     usage.byteCount += entry.byteCount;
@@ -308,6 +317,8 @@ public final class StatementSet implements ReconciledSet<Statement> {
     Entry entry = entriesByStateKey.remove(stateKey);
     if (entry != null) {
       index.removeItem(entry);
+      entryCountsByKind.computeIfPresent(
+          entry.statement.kind(), (unused, count) -> count > 1 ? count - 1 : null);
       Usage usage = Objects.requireNonNull(usages.get(QuotaKey.fromStatement(entry.statement)));
       usage.entries.remove(entry);
       usage.byteCount -= entry.byteCount;

@@ -129,7 +129,22 @@ public final class Connectivity implements FrameDispatcher.ConnectionHandler {
     client.restartEntry(isOnline);
   }
 
-  /** Runs the periodic work. Call it once a second while online. */
+  /** Returns whether {@link #onTick} must run in each tick. */
+  public boolean hasPendingWork() {
+    return self.getDescriptor().isPublic()
+        || client.hasDials()
+        || tickets.getPendingCount() > 0
+        || prober.hasPendingProbes()
+        || exchange.hasUnsentChanges()
+        || directory.hasLanContacts();
+  }
+
+  /** Returns whether {@link #onTick} would now query a peer or dial a contact. */
+  public boolean isDeadlineDue() {
+    return exchange.isQueryDue() || client.isStandbyDue();
+  }
+
+  /** Runs the periodic work while online. */
   public void onTick() {
     nat.onTick();
     invites.expireInvites();

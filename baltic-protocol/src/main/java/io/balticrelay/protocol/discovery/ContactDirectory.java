@@ -109,6 +109,10 @@ final class ContactDirectory {
     return self.getId().equals(contact.member);
   }
 
+  boolean hasLanContacts() {
+    return !lanContacts.isEmpty();
+  }
+
   /** Returns the contacts on the LANs that this device is on now. */
   List<Contact> getLanContacts() {
     List<Contact> contacts = new ArrayList<>();

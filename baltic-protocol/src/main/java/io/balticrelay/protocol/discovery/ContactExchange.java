@@ -87,6 +87,14 @@ final class ContactExchange implements SessionTable.Listener {
     nextQueryMillis = self.getTimeMillis() + FailureDetector.MIN_INTERVAL_MILLIS;
   }
 
+  boolean isQueryDue() {
+    return self.getTimeMillis() >= nextQueryMillis;
+  }
+
+  boolean hasUnsentChanges() {
+    return !changedContacts.isEmpty();
+  }
+
   /** Takes the addresses at which this member is a contact, which may be none. */
   void onTick(List<InetSocketAddress> publicAddresses) {
     updateOwnRecord(publicAddresses);
@@ -96,7 +104,7 @@ final class ContactExchange implements SessionTable.Listener {
     }
     newSessions.clear();
     floodChanges();
-    if (self.getTimeMillis() >= nextQueryMillis) {
+    if (isQueryDue()) {
       List<Session> peers = new ArrayList<>(sessions.getAll());
       peers.removeIf(session -> !session.isAlive() || session.getDescriptor() == null);
       if (peers.stream().anyMatch(session -> session.requireDescriptor().isLaptop())) {

@@ -130,6 +130,10 @@ final class ReachabilityProber {
     probeDeadlines.clear();
   }
 
+  boolean hasPendingProbes() {
+    return !probeDeadlines.isEmpty() || !requestsByProber.isEmpty();
+  }
+
   void onTick() {
     long nowMillis = self.getTimeMillis();
     for (Connection connection : new ArrayList<>(probeDeadlines.keySet())) {

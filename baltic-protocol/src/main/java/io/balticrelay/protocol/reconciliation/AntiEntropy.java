@@ -56,6 +56,7 @@ public final class AntiEntropy implements ListingQueue.Host {
   private final long[] recentVectorHashes = new long[RECENT_HASH_COUNT];
   private int nextHashIndex;
   private boolean hasAppendedSinceHeartbeat;
+  private boolean areStatusesSent;
 
   /** The other parts of the channel. */
   public interface Listener {
@@ -233,6 +234,7 @@ public final class AntiEntropy implements ListingQueue.Host {
   /** Reports that the log has grown. */
   public void onAppended() {
     hasAppendedSinceHeartbeat = true;
+    invalidateStatuses();
     long hash = channel.getLog().getVectorHash();
     recentVectorHashes[nextHashIndex] = hash;
     nextHashIndex = (nextHashIndex + 1) % RECENT_HASH_COUNT;
@@ -241,8 +243,6 @@ public final class AntiEntropy implements ListingQueue.Host {
 
   /** Repeats the comparisons that are due. Called once a second. */
   public void runMaintenance() {
-    // An outage must end the period even if no post is waiting meanwhile.
-    context.getOnlinePeriod().updateState();
     checkQueue.advanceCheck();
     for (PeerState state : peers.values()) {
       state.checkHashes();
@@ -255,11 +255,23 @@ public final class AntiEntropy implements ListingQueue.Host {
   /** Sends the statuses that have changed, in the heartbeats' packets. */
   public void onHeartbeat() {
     hasAppendedSinceHeartbeat = false;
+    if (areStatusesSent) {
+      return;
+    }
+    areStatusesSent = true;
+    StatusFrame status = StatusFrame.describeChannel(channel, getStatementHash());
     for (PeerState state : peers.values()) {
       if (context.getTimeMillis() - state.statusSentMillis >= STATUS_INTERVAL_MILLIS) {
-        state.sendStatus();
+        state.sendStatus(status);
+      } else {
+        areStatusesSent = false;
       }
     }
+  }
+
+  /** Makes {@link #onHeartbeat} compare the status with those that the peers have. */
+  public void invalidateStatuses() {
+    areStatusesSent = false;
   }
 
   /** Sends the statuses that have changed, at once. */
@@ -341,7 +353,10 @@ public final class AntiEntropy implements ListingQueue.Host {
     }
 
     void sendStatus() {
-      StatusFrame status = StatusFrame.describeChannel(channel, getStatementHash());
+      sendStatus(StatusFrame.describeChannel(channel, getStatementHash()));
+    }
+
+    void sendStatus(StatusFrame status) {
       boolean isRedundant =
           sentStatus != null
               && (status.equals(sentStatus)
@@ -352,6 +367,8 @@ public final class AntiEntropy implements ListingQueue.Host {
         sentStatus = status;
         statusSentMillis = context.getTimeMillis();
         peer.sendFrame(status);
+      } else if (!isRedundant) {
+        invalidateStatuses();
       }
     }
 

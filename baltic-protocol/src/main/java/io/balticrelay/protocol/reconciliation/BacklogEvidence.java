@@ -10,14 +10,9 @@ import io.balticrelay.protocol.message.FeedPosition;
 import io.balticrelay.protocol.message.Hash;
 import io.balticrelay.protocol.message.MessageRange;
 import io.balticrelay.protocol.message.VerifiedRange;
-import io.balticrelay.protocol.port.Counter;
-import io.balticrelay.protocol.port.StoreException;
 import io.balticrelay.protocol.retention.EvidenceExpiry;
 import io.balticrelay.protocol.retention.FeedBounds;
 import io.balticrelay.protocol.retention.FloorNegotiator;
-import io.balticrelay.protocol.wire.MalformedDataException;
-import io.balticrelay.protocol.wire.WireReader;
-import io.balticrelay.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -36,9 +31,6 @@ import org.jspecify.annotations.Nullable;
  * operator, {@link EvidenceWitnesses} or {@link EvidenceExpiry} erase them.
  */
 final class BacklogEvidence {
-  private static final String STATE_KEY = "backlog-evidence";
-  private static final int MAX_POSITION_COUNT = 16_384;
-
   /** Beyond this many positions of one feed, the lowest above its end is dropped. */
   private static final int MAX_FEED_POSITION_COUNT = 16;
 
@@ -52,6 +44,7 @@ final class BacklogEvidence {
   private final EvidenceWitnesses witnesses;
   private final DependencyEvidence dependencies;
   private final EvidenceExpiry expiry;
+  private final EvidenceStore store;
 
   /** A position with {@link Hash#ZERO} stands for any message with its sequence number. */
   private final Map<MemberId, List<FeedPosition>> positionsByAuthor = new LinkedHashMap<>();
@@ -78,19 +71,8 @@ final class BacklogEvidence {
     expiry = floors.createEvidenceExpiry();
     writeTimer = channel.getContext().createTimer(this::writeState);
     witnesses = new EvidenceWitnesses(channel, missingFeeds, this::markDirty);
-    byte[] value =
-        channel.getContext().getStore().getChannelState(channel.getId()).readValue(STATE_KEY);
-    try {
-      if (value != null) {
-        WireReader reader = new WireReader(value);
-        reader.readList(MAX_POSITION_COUNT, FeedPosition::readFrom).forEach(this::insertPosition);
-        while (reader.hasRemaining()) {
-          witnesses.readEntry(reader);
-        }
-      }
-    } catch (MalformedDataException e) {
-      channel.getContext().incrementCounter(Counter.STORE_FAILURES);
-    }
+    store = new EvidenceStore(channel, witnesses);
+    store.readPositions().forEach(this::insertPosition);
   }
 
   /** Returns up to which sequence number the verified {@code head} of {@code peer} is evidence. */
@@ -111,6 +93,11 @@ final class BacklogEvidence {
   /** Also counts what headers in other channels name. */
   boolean hasMissingMessage() {
     return hasMissingPosition() || dependencies.hasMissingMessage(false);
+  }
+
+  /** Brings {@link #hasMissingMessage} up to date with the last tick. */
+  void finishPostponedScan() {
+    dependencies.finishPostponedScan();
   }
 
   /** Like {@link #hasMissingMessage}, without those that {@code since} may turn out to exclude. */
@@ -136,7 +123,7 @@ final class BacklogEvidence {
   }
 
   boolean isFull() {
-    return positionCount >= MAX_POSITION_COUNT;
+    return positionCount >= EvidenceStore.MAX_POSITION_COUNT;
   }
 
   private Stream<FeedPosition> streamPositions() {
@@ -215,6 +202,7 @@ final class BacklogEvidence {
       return false;
     }
     insertPosition(position);
+    store.addPosition(position);
     List<FeedPosition> positions = positionsByAuthor.getOrDefault(author, List.of());
     if (positions.size() > MAX_FEED_POSITION_COUNT) {
       long feedEnd = channel.getFeedEnd(author);
@@ -237,9 +225,12 @@ final class BacklogEvidence {
   private void removePositions(MemberId author, Predicate<FeedPosition> condition) {
     List<FeedPosition> positions = positionsByAuthor.get(author);
     if (positions != null) {
-      positionCount -= positions.size();
-      positions.removeIf(condition);
-      positionCount += positions.size();
+      for (int index = positions.size() - 1; index >= 0; index--) {
+        if (condition.test(positions.get(index))) {
+          store.removePosition(positions.remove(index));
+          positionCount--;
+        }
+      }
       positionsByAuthor.remove(author, List.of());
       lastMissing = lastMissing != null && condition.test(lastMissing) ? null : lastMissing;
     }
@@ -258,8 +249,9 @@ final class BacklogEvidence {
   }
 
   void clearPositions() {
-    if (positionCount > 0) {
+    if (positionCount > 0 || store.hasChunks()) {
       positionsByAuthor.clear();
+      store.erasePositions();
       witnesses.removeFeeds(author -> true);
       positionCount = 0;
       lastMissing = null;
@@ -310,6 +302,7 @@ final class BacklogEvidence {
         author -> {
           removePositions(author, position -> true);
           dependencies.expireDependencies(author);
+          store.erasePositions();
           markDirty();
         });
   }
@@ -325,22 +318,10 @@ final class BacklogEvidence {
       return;
     }
     NodeContext context = channel.getContext();
-    List<FeedPosition> positions = streamPositions().collect(Collectors.toList());
-    try {
-      context
-          .getStore()
-          .getChannelState(channel.getId())
-          .writeValue(
-              STATE_KEY,
-              WireWriter.encodeValue(
-                  writer -> {
-                    writer.writeList(positions, FeedPosition::writeTo);
-                    witnesses.writeTo(writer);
-                  }));
+    if (context.tryStoreOperation(
+        () -> store.writeChanges(() -> streamPositions().collect(Collectors.toList())))) {
       context.requestSync();
       isDirty = false;
-    } catch (StoreException e) {
-      context.incrementCounter(Counter.STORE_FAILURES);
     }
   }
 }

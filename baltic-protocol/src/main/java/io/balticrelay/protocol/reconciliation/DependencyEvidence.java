@@ -67,6 +67,8 @@ final class DependencyEvidence {
 
   private final List<String> deltaKeys;
   private final Timer deltaTimer;
+  private final ScanPacer scanPacer = new ScanPacer();
+  private boolean isScanPostponed;
   private boolean isWriteDeferred;
   private boolean isDirty;
   private boolean isForgottenDirty;
@@ -209,7 +211,7 @@ final class DependencyEvidence {
     writeDelta();
   }
 
-  /** The next tick replaces the deltas with the whole value, also after a failure. */
+  /** The next scan replaces the deltas with the whole value. Each tick retries a failed write. */
   private void writeDelta() {
     if (unwrittenCandidates.isEmpty()) {
       return;
@@ -289,8 +291,33 @@ final class DependencyEvidence {
     writeState();
   }
 
-  /** Called once a second. */
+  boolean hasPendingWork() {
+    return !candidates.isEmpty() || !dependencies.isEmpty();
+  }
+
+  /**
+   * Called once a second. During a large backlog, whose fetch withholds the claim anyway, most
+   * ticks postpone the scan, and the deltas keep the new candidates.
+   */
   void runMaintenance() {
+    isScanPostponed = !scanPacer.tryScan(channel.isCaughtUp() ? 0 : missingFeeds.getFeeds().size());
+    if (!isScanPostponed) {
+      scanCandidates();
+    } else if (hasUnwrittenCandidate) {
+      writeDelta();
+      context.requestSync();
+    }
+  }
+
+  /** Must precede a claim. */
+  void finishPostponedScan() {
+    if (isScanPostponed) {
+      isScanPostponed = false;
+      scanCandidates();
+    }
+  }
+
+  private void scanCandidates() {
     isDirty |=
         dependencies
             .entrySet()

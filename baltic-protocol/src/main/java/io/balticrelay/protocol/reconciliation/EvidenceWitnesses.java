@@ -63,6 +63,11 @@ final class EvidenceWitnesses {
     this.onChanged = onChanged;
   }
 
+  /** Returns whether evidence of {@code author} may still be retracted. */
+  boolean hasFeed(MemberId author) {
+    return entriesByAuthor.containsKey(author);
+  }
+
   /** Begins the entry of a feed that has no evidence yet. */
   void addFeed(MemberId author) {
     removeFeed(author);

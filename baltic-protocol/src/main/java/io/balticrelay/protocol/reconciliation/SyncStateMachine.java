@@ -296,7 +296,11 @@ final class SyncStateMachine {
       barrier.addAll(missingFeeds.getOfferedHeads());
       phase = Phase.FETCHING;
     }
-    if (phase == Phase.FETCHING && isBarrierReached() && !hasEvidence() && !channel.isOnDemand()) {
+    if (phase != Phase.FETCHING || !isBarrierReached()) {
+      return;
+    }
+    evidence.finishPostponedScan();
+    if (!hasEvidence() && !channel.isOnDemand()) {
       phase = Phase.SYNCING;
       long syncId = ++syncCount;
       context.getStore().syncWrites(channel.getId(), failure -> onSynced(syncId, failure == null));

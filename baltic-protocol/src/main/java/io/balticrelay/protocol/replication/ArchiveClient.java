@@ -174,6 +174,10 @@ final class ArchiveClient {
     openArchives.remove(link);
   }
 
+  boolean hasOpenArchive() {
+    return !openArchives.isEmpty();
+  }
+
   /** Called once a second. The last peer stays, since losing it would void the comparison. */
   void runMaintenance() {
     recomparedPeers.removeIf(peer -> !peer.isOpen());

@@ -238,6 +238,9 @@ final class DependencyAuditor {
 
   /** Only a feed's latest posts can be unsaved, so this drops the lowest sequence numbers. */
   private void limitDependencies() {
+    if (unresolved.isEmpty()) {
+      return;
+    }
     int excessCount = unresolved.values().stream().mapToInt(Map::size).sum() - MAX_UNRESOLVED_COUNT;
     while (excessCount > 0) {
       Map<Integer, Entry> largest =
@@ -302,6 +305,15 @@ final class DependencyAuditor {
       writer
           .getReleases()
           .signRelease(replaced, writer.getChannel().getFeedLength(self), List.of());
+    }
+  }
+
+  /** Called once a second. */
+  void auditChannels() {
+    for (FeedWriter writer : writers.values()) {
+      if (!unresolved.isEmpty() || writer.getReleases().isOwnReleasePending()) {
+        auditChannel(writer);
+      }
     }
   }
 

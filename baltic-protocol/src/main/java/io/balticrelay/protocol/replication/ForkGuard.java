@@ -2,6 +2,7 @@ package io.balticrelay.protocol.replication;
 
 import io.balticrelay.protocol.channel.Channel;
 import io.balticrelay.protocol.channel.NodeContext;
+import io.balticrelay.protocol.link.ProcessClock;
 import io.balticrelay.protocol.message.FeedPosition;
 import io.balticrelay.protocol.port.Counter;
 
@@ -72,7 +73,7 @@ final class ForkGuard {
   }
 
   /**
-   * Returns whether posts may be appended. Called at least once a second while online.
+   * Returns whether posts may be appended. Called in each tick while posts wait.
    *
    * @param missingSequence the highest own sequence number that a peer offers and the log lacks
    */
@@ -85,7 +86,8 @@ final class ForkGuard {
       return false;
     }
     long nowMillis = context.getRunningMillis();
-    long elapsedMillis = lastCheckMillis < 0 ? 0 : nowMillis - lastCheckMillis;
+    long elapsedMillis =
+        lastCheckMillis < 0 ? 0 : Math.min(nowMillis - lastCheckMillis, ProcessClock.TICK_MILLIS);
     lastCheckMillis = nowMillis;
     boolean isClaimed = offeredSequence > 0 || departedSequence > ownFeed.getLength();
     comparisonWaitMillis += elapsedMillis;

@@ -258,6 +258,13 @@ final class LengthPublisher {
 
   /** Called once a second. Forgets a naming channel once it has published all of its lengths. */
   void runMaintenance() {
+    if (!awaitedFeeds.isEmpty() || !namingIndexes.isEmpty()) {
+      removePublishedChannels();
+    }
+    storedValue.flush();
+  }
+
+  private void removePublishedChannels() {
     for (FeedWriter writer : writers.values()) {
       if (awaitedFeeds.containsKey(getAlias(writer)) && isLengthFinal(writer)) {
         onSaved(writer);
@@ -277,7 +284,6 @@ final class LengthPublisher {
       reopenedChannels.retainAll(namingIndexes.keySet());
       storedValue.markDirty();
     }
-    storedValue.flush();
   }
 
   private boolean isUpToDate(ChannelId channel) {

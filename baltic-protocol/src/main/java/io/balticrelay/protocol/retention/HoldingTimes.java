@@ -129,11 +129,14 @@ public final class HoldingTimes {
     return 0;
   }
 
+  long getLastPosition() {
+    return checkpoints.isEmpty() ? 0 : checkpoints.get(checkpoints.size() - 1).position();
+  }
+
   /** Records that the log now ends at {@code position}. Costs little if that has not changed. */
   void recordPosition(long position) {
     HoldingClock.Reading now = clock.getReading();
-    long lastPosition =
-        checkpoints.isEmpty() ? 0 : checkpoints.get(checkpoints.size() - 1).position();
+    long lastPosition = getLastPosition();
     if (position < lastPosition || wasConfirmed != (now.confirmedMillis() > 0)) {
       limitCheckpoints(position, now);
     }

@@ -7,6 +7,7 @@ import io.balticrelay.protocol.channel.PruningRun;
 import io.balticrelay.protocol.channel.Statement;
 import io.balticrelay.protocol.channel.StatementSet;
 import io.balticrelay.protocol.context.StoredValue;
+import io.balticrelay.protocol.context.Timer;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.port.ChannelLog;
 import io.balticrelay.protocol.port.MessageStore;
@@ -55,6 +56,7 @@ public final class LogPruner {
   private final Host host;
   private final HoldingClock clock;
   private final PolicyLookup policies;
+  private final Timer checkTimer;
   private final Map<ChannelId, HoldingTimes> timesByChannel = new HashMap<>();
   private final Map<ChannelId, Integer> deferralCounts = new HashMap<>();
   private int remainingTickCount = START_DELAY_TICK_COUNT;
@@ -107,7 +109,8 @@ public final class LogPruner {
           lastWaitWallTimeMillis = reader.readLong();
         });
     context.setEarlierPruningWallTimeMillis(lastRunWallTimeMillis);
-    scheduleChecks();
+    checkTimer = context.createTimer(() -> runChecks(CHECK_INTERVAL_MILLIS));
+    checkTimer.scheduleWithin(CHECK_INTERVAL_MILLIS);
   }
 
   private void writeSchedule(WireWriter writer) {
@@ -120,15 +123,11 @@ public final class LogPruner {
     storedSchedule.writeWithoutSync();
   }
 
-  private void scheduleChecks() {
-    context
-        .createTimer(
-            () -> {
-              clock.detectStep();
-              scheduleChecks();
-              store.runMaintenance();
-            })
-        .scheduleWithin(CHECK_INTERVAL_MILLIS);
+  private void runChecks(int nextDelayMillis) {
+    checkTimer.cancel();
+    checkTimer.scheduleWithin(nextDelayMillis);
+    clock.detectStep();
+    store.runMaintenance();
   }
 
   /** Returns the holding times of a log, which stay valid while {@link Host#isOpen}. */
@@ -165,7 +164,8 @@ public final class LogPruner {
    * due.
    */
   public void runMaintenance() {
-    clock.detectStep();
+    // The next tick precedes this deadline, so that the timer wakes only an offline process.
+    runChecks(CHECK_INTERVAL_MILLIS * 3 / 2);
     policies.runMaintenance();
     if (context.getTimeMillis() - lastRunMillis >= CLOSE_DELAY_MILLIS) {
       openArchives.removeIf(host::isOpen);

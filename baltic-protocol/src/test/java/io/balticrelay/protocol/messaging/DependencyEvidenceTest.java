@@ -84,6 +84,30 @@ class DependencyEvidenceTest {
   }
 
   @Test
+  void claimsNothingAtTheEndOfABacklogThatHasPostponedTheScan() {
+    postJobAndChat(true);
+    FakeDevice source = fleet.addDevice(DeviceClass.LAPTOP);
+    source.service.followChannel(JOBS);
+    for (int index = 0; index < 1_000; index++) {
+      FakeAuthenticator signer = FakeAuthenticator.createForIndex(1_000 + index, fleet.scheduler);
+      Post post = fleet.createPost(1_000);
+      source.store.openLog(JOBS).appendRange(signer.signPosts(JOBS, 1, Hash.ZERO, List.of(post)));
+    }
+    fleet.linkDevices(source, fleet.addDevice(DeviceClass.LAPTOP));
+    fleet.advanceTime(20_000);
+    reader.service.followChannel(JOBS);
+    fleet.linkToAll(reader, List.of(source, chatHolders.get(1)));
+    source.findLink(reader).bulkBytesPerMilli = 250;
+
+    for (int index = 0; index < 300; index++) {
+      fleet.advanceTime(50);
+      assertThat(getJobsState()).isNotEqualTo(SyncState.CURRENT);
+    }
+
+    assertThat(reader.store.openLog(JOBS).getMessageCount()).isEqualTo(1_000);
+  }
+
+  @Test
   void ignoresUnsavedDependency() {
     postJobAndChat(false);
     linkReader();
