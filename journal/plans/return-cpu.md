@@ -11,5 +11,6 @@ every node process, set `_JAVA_OPTIONS` to its agent with `quiet` and `loop=20s`
    A testbed whose stores came with their order would avoid the merge.
 2. **Starved sources get small requests.** With six sources on one core, a phone sent 508 requests for 17,600 messages. The minimum size grows only while
    the receiver's own CPU time is short.
-3. **Collections** are 4.4% of a return, which allocates 350 MB for 37 MB of payload. The two copies of the payloads are a fifth of that; no other site has 4%.
+3. **Larger batches of ranges.** Verifying and appending every 50 ms saved 3% of a return in an experiment ([bulk-path-cpu.md](../decisions/bulk-path-cpu.md)). First `RequestPipeline` must stop
+   counting an answered request as in flight, and the end of a backlog and pushes must not wait. Collections are 5%; the two copies of the payloads are a quarter of the allocation.
 4. **RSS** and the other targets: see [data-path-cpu.md](data-path-cpu.md).
