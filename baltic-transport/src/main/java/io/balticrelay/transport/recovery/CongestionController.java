@@ -47,6 +47,7 @@ final class CongestionController {
   private static final long MAX_AGGREGATION_MICROS = 400_000;
   private static final long MAX_FOREIGN_QUEUE_MICROS = 400_000;
   private static final long LONG_PATH_MICROS = 250_000;
+  private static final long LONG_ROUND_MICROS = 1_000_000;
   private static final long IDLE_RESTART_MICROS = 1_000_000;
 
   private enum State {
@@ -605,8 +606,8 @@ final class CongestionController {
     targetBytes = Math.max(targetBytes, getBandwidth() * BURST_MICROS / 1_000_000);
     if (isPipeFull) {
       windowBytes = Math.min(windowBytes + model.newlyDeliveredBytes, targetBytes);
-    } else if (windowBytes < targetBytes && roundTrip.getLatestMicros() < getStartupLimitMicros()) {
-      windowBytes += model.newlyDeliveredBytes;
+    } else if (roundTrip.getLatestMicros() < getStartupLimitMicros()) {
+      growStartupWindow(targetBytes);
     }
     // Deviation: FairShareLimit replaces the headroom, which leaves a short queue's link idle.
     long limitBytes =
@@ -615,6 +616,19 @@ final class CongestionController {
         Math.min(Math.min(limitBytes, shortTermBytes), fairShare.getWindowBytes(sourceCount));
     windowBytes =
         Math.max(MIN_WINDOW_BYTES, Math.min(MAX_WINDOW_BYTES, Math.min(windowBytes, limitBytes)));
+  }
+
+  /**
+   * Deviation: the rate samples lag the window, which therefore grows by only 60% in a round. Where
+   * a round takes seconds, it doubles, and the pacing follows it.
+   */
+  private void growStartupWindow(long targetBytes) {
+    boolean isRoundLong = minRoundTripMicros >= LONG_ROUND_MICROS;
+    long maxBytes = isRoundLong ? 2 * Math.max(targetBytes, INITIAL_WINDOW_BYTES) : targetBytes;
+    windowBytes += windowBytes < maxBytes ? model.newlyDeliveredBytes : 0;
+    if (isRoundLong) {
+      pacingRate = Math.max(pacingRate, 2_000_000 * windowBytes / minRoundTripMicros);
+    }
   }
 
   private void resetShortTermModel() {

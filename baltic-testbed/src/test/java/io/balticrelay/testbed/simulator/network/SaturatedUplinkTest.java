@@ -38,9 +38,6 @@ class SaturatedUplinkTest {
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "behind a symmetric NAT, about half of the seeds miss this deadline",
-      failurePattern = "expected: 40000L")
   void catchesUpBehindASymmetricNatIfTheUploadPrecedesTheLinks() {
     assertCatchesUp(0, NatType.SYMMETRIC, 40_000);
   }
@@ -48,7 +45,7 @@ class SaturatedUplinkTest {
   /** The downlink needs 34 s for this backlog. */
   @Test
   @ExpectedFailure(
-      bug = "the reorder buffer limits a path with a round trip of seconds to 13 Mbit/s",
+      bug = "the join and the start-up take nine round trips of 2.5 s",
       failurePattern = "expected: 80000L")
   void catchesUpOnALargeBacklogWithinSixtySeconds() {
     assertCatchesUp(0, NatType.CONE, 80_000);
