@@ -43,6 +43,18 @@ public record RequestFrame(
         WireReader.decodePacked(proto.getSpans(), MAX_SPAN_COUNT, FeedSpan::readFrom));
   }
 
+  RequestFrame withLiveLane() {
+    return new RequestFrame(
+        channel,
+        requestId,
+        false,
+        isFallback,
+        acceptsCompression,
+        maxBytes,
+        meanBytesPerMilli,
+        spans);
+  }
+
   @Override
   public int getType() {
     return FrameTypes.REQUEST;
