@@ -51,8 +51,10 @@ final class ReadPacer {
     boolean isContinued = batchMicros <= 4 * MAX_PAUSE_MICROS;
     grownMicros =
         Math.min(limitMicros, isContinued ? grownMicros + GROWTH_MICROS : SHORT_PAUSE_MICROS);
+    // On a LAN, a large batch may be the sender's whole window.
+    int maxCount = grownMicros > SHORT_PAUSE_MICROS ? MAX_BATCH_PACKETS : MAX_BATCH_PACKETS / 2;
     long pauseMicros =
-        packetCount < MIN_BATCH_PACKETS || packetCount >= MAX_BATCH_PACKETS
+        packetCount < MIN_BATCH_PACKETS || packetCount >= maxCount
             ? 0
             : Math.min(grownMicros, batchMicros * TARGET_BATCH_PACKETS / packetCount);
     batchStartMicros = nowMicros;

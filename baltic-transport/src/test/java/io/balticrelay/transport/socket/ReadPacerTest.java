@@ -59,6 +59,15 @@ class ReadPacerTest {
   }
 
   @Test
+  void doesNotPauseAfterLargeBatchOnLan() {
+    for (int index = 0; index < 40; index++) {
+      pacer.recordBulkPacket();
+    }
+
+    assertThat(pacer.computePauseMicros(300, nowMicros)).isZero();
+  }
+
+  @Test
   void startsEachDownloadWithShortPauses() {
     receiveDownload(50, 70_000, 2_000_000);
     nowMicros += 100_000;
