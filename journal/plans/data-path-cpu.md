@@ -15,7 +15,7 @@ The targets compare with 4dfb187f. "Idle" is f09fb57d on an idle machine, before
 | Half a return's CPU time | Idle: 5.3 against 5.9 s | The compiler has 25%, for 6,500 methods, signatures 7% and the collector 4%. No method of the product has 2%. |
 | Half a live message's | Idle: 1.89 against 2.25 ms on a phone | Packets and wake-ups are 44% and the disk threads 18% (live-message-cost.md). A message takes 10 context switches on a phone, and 19 on a laptop. |
 | A quarter of an idle second's | Idle: 6.5 against 5.2 ms, **more** | The protocol thread alone takes 2.8 to 4.0 ms, in 9 to 10 wake-ups. In single runs the window, 2 to 8 s after the last post, has 1.7 to 2.7 ms of compilation against 1.6, and 0.4 to 0.5 ms on the disk threads against 0.2, presumably for the write-ahead log's last flush. |
-| RSS of 100 MiB | 134 | Heap 46 (18 to 20 live), class archive 43, the JVM's code 13, compiled code 10. 86 MiB are anonymous. An archive of only the loaded classes would save 12. |
+| RSS of 100 MiB | 127 | See [fixed-cpu-time.md](../decisions/fixed-cpu-time.md). |
 | 6 disk bytes for each payload byte | Not measured again | See disk-and-reads.md: a phone that posts and reads syncs its order file apart from the round. |
 | Twice the saved posts | 1.06 to 1.08 times | 16 posts form one range, whose steps run in series. A single post already takes over half as long as that range, for two syncs, two signatures and four verifications. |
 | 6,000 posts a second in one channel | 39b34fda, idle: 4,000 | The author's protocol thread; not measured after it lost a quarter of its time. Once the index outgrows its cache, lookups of post ids are about 40% of an author that uses keys. |
@@ -41,7 +41,7 @@ The targets compare with 4dfb187f. "Idle" is f09fb57d on an idle machine, before
    `LogPruner.scheduleChecks` has a wake-up of its own, which could share the protocol's tick. A third of the measured idle second
    is the compiler, and a fifth is the testbed's status call.
 6. **The cost for each feed.** Signatures are 7% of a return, comparing heads 3%, evidence 3%, claiming spans 3% and `DependencyReporter` 3%.
-7. **RSS.** The class archive has the commands and the HTTP server too. A smaller heap trades 6 MiB for 5% of a return.
+7. **RSS.** An archive of only the loaded classes trades 6 MiB for 2% of a short return, and a smaller heap 3 MiB for 3% of a long one.
 
 ## Not run
 
