@@ -20,23 +20,23 @@ class ReturnCostTest {
           "classes",
           710L,
           "methods",
-          4_800L,
+          4_850L,
           "compiled_methods",
-          1_730L,
+          2_030L,
           "calls",
-          860_000L,
+          1_080_000L,
           "links",
           7L,
           "handshakes",
           9L,
           "received_frames",
-          200L,
+          230L,
           "received_bytes",
-          380_000L,
+          435_000L,
           "sent_frames",
-          270L,
+          345L,
           "sent_bytes",
-          26_000L);
+          34_000L);
 
   @Test
   void shortReturnStaysWithinItsLimits(@TempDir Path directory) throws Exception {

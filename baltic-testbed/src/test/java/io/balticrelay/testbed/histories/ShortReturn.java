@@ -41,8 +41,8 @@ import java.util.function.Supplier;
  */
 public final class ShortReturn implements Callable<Map<String, Long>> {
   private static final List<String> CHANNELS = List.of("jobs", "chat", "alerts");
-  private static final int LAPTOP_COUNT = 6;
-  private static final int STORED_POST_COUNT = 18;
+  private static final int LAPTOP_COUNT = 12;
+  private static final int STORED_POST_COUNT = 36;
   private static final int MISSED_POST_COUNT = 240;
   private static final int RETURN_WINDOW_MILLIS = 3_000;
   private static final int SEGMENT_BYTES = 64 << 20;
