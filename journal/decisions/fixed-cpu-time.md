@@ -83,6 +83,15 @@ guaranteed stack. That matters only to a thread whose stack is within that dista
 **`ReturnCostTest`** counts the classes, methods, calls, links, frames and bytes of a short return, in virtual time. A class loader instruments each method of the
 protocol, the store and the node. It does not see the transport, the libraries or the JDK.
 
+## Result
+
+dcb014d9, which also has other changes of the store, the transport and the ticks. Means of six short and three long returns, side by side:
+
+| CPU time, ms; RSS, MiB | dcb014d9 | ded54f90 | 0.2.0 |
+| --- | --- | --- | --- |
+| Short | 1,966; 108 | 2,214; 115 | 2,165; 113 |
+| Long | 5,351; 127 | 5,725; 133 | 5,792; 131 |
+
 ## What failed
 
 | Option | Short | Long | Remark |
