@@ -1,10 +1,8 @@
 package io.balticrelay.protocol.wire;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.UnsafeByteOperations;
-import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.Buffer;
 import java.nio.ByteBuffer;
@@ -77,11 +75,7 @@ public final class WireWriter {
     int length = message.getSerializedSize();
     writeVarint(length);
     if (target != null) {
-      try {
-        message.writeTo(CodedOutputStream.newInstance(target, position, length));
-      } catch (IOException e) {
-        throw new IllegalStateException("a message exceeds its serialized size " + length, e);
-      }
+      System.arraycopy(message.toByteArray(), 0, target, position, length);
     }
     position += length;
   }
