@@ -1,6 +1,7 @@
 package io.balticrelay.protocol.wire;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.UnsafeByteOperations;
 import java.net.InetSocketAddress;
