@@ -127,11 +127,15 @@ final class ContactResolver {
 
   /** An address that still replies stays, since a server may answer with a subset each time. */
   private void removeFormerAddresses() {
+    Set<InetSocketAddress> formerAddresses = new HashSet<>(addedAddresses);
+    contacts.forEach(formerAddresses::remove);
+    addressesByName.values().forEach(addresses -> addresses.forEach(formerAddresses::remove));
+    if (formerAddresses.isEmpty()) {
+      return;
+    }
     for (NetworkProblem problem : membership.getNetworkProblems()) {
       for (InetSocketAddress address : problem.addresses()) {
-        if (!contacts.contains(address)
-            && addressesByName.values().stream().noneMatch(current -> current.contains(address))
-            && addedAddresses.remove(address)) {
+        if (formerAddresses.contains(address) && addedAddresses.remove(address)) {
           membership.removeContact(address);
         }
       }
