@@ -25,8 +25,9 @@ final class DeviceStreamChecker {
 
   /**
    * A stream that delivers history from before the run this shortly before the end is replaying.
+   * That includes the 3 s between the batches of a CPU-limited node.
    */
-  private static final long REPLAY_MICROS = 2 * Micros.SECOND;
+  private static final long REPLAY_MICROS = 5 * Micros.SECOND;
 
   /** An author knows its earlier messages only within one disk. */
   private record AuthorDisk(int author, int generation) {}

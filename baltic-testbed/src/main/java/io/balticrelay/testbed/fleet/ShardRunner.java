@@ -32,6 +32,9 @@ final class ShardRunner {
   /** Lets the observations from before the end arrive. */
   private static final long DRAIN_MICROS = 2 * Micros.SECOND;
 
+  /** Also covers the 3 s between the batches of a CPU-limited node's replay. */
+  private static final long REPLAY_IDLE_MICROS = 5 * Micros.SECOND;
+
   private static final long RECORD_SYNC_PERIOD_MILLIS = 200;
   private static final long STOP_TIMEOUT_SECONDS = 30;
 
@@ -94,7 +97,8 @@ final class ShardRunner {
           plan.getRunningDevices().stream()
               .map(recording::getClient)
               .anyMatch(
-                  client -> client.isReplayingAfter(nowMicros - DRAIN_MICROS, plan.workload()));
+                  client ->
+                      client.isReplayingAfter(nowMicros - REPLAY_IDLE_MICROS, plan.workload()));
       clock.sleepUntil(nowMicros + DRAIN_MICROS);
     } while (isReplaying);
   }

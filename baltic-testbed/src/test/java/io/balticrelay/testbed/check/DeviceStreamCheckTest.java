@@ -83,6 +83,7 @@ class DeviceStreamCheckTest {
   @Test
   void letsOnlyAnInterruptedReplayOfHistoryFinishAfterTheEnd() {
     assertThat(checkReplay(28, 31, 33)).isEmpty();
+    assertThat(checkReplay(25, 31, 33)).isEmpty();
     assertThat(checkReplay(28, 31)).containsExactly(Finding.GAP);
     assertThat(checkReplay(20, 31, 33)).containsExactly(Finding.GAP);
   }
