@@ -59,7 +59,12 @@ final class DeviceStreamLog {
   private int skipSalt;
 
   private long checkpointWorkCount;
+  private boolean hasWrittenCheckpoint;
+
+  // Since the last write of the checkpoint's file, with or without a pruning of the order.
+  private long mergeStateWorkCount;
   private int appendCount;
+
   private boolean wasIdle;
   private int lastStreamHash;
 
@@ -95,6 +100,7 @@ final class DeviceStreamLog {
       merger = StreamMerger.readFrom(checkpoint, streams);
     }
     checkpointWorkCount = recordCount;
+    mergeStateWorkCount = recordCount;
     index.syncRecordsAfter(recordCount);
     if (index.getFloor() > Math.min(floor, recordCount)
         || index.hasSparseSegmentAfter(recordCount)) {
@@ -228,7 +234,15 @@ final class DeviceStreamLog {
     appendCount += step.entries().isEmpty() ? 0 : 1;
     boolean isDue = step.isIdle() && (!wasIdle || appendCount >= CHECKPOINT_APPEND_COUNT);
     wasIdle = step.isIdle();
-    writeCheckpointIfBehind(isDue ? MIN_BACKLOG_WORK_COUNT : CHECKPOINT_INTERVAL_COUNT);
+    writeCheckpointIfBehind(CHECKPOINT_INTERVAL_COUNT);
+    if (isDue && getWorkCount() - mergeStateWorkCount >= MIN_BACKLOG_WORK_COUNT) {
+      // The search for pruned segments can read a whole one, so only a process's first does it.
+      if (hasWrittenCheckpoint) {
+        writeMergeState(index.getFloor());
+      } else {
+        writeCheckpoint();
+      }
+    }
     return step;
   }
 
@@ -279,6 +293,15 @@ final class DeviceStreamLog {
     long floor =
         index.findPrunedFloor(
             record -> record.offset() <= streams.getFloorOffset(record.channel()));
+    writeMergeState(floor);
+    // A sparse segment leaves no hashes.
+    compactor.compactSegments(merger.getScannedChannels());
+    index.deleteSegmentsBefore(floor);
+    checkpointWorkCount = getWorkCount();
+    hasWrittenCheckpoint = true;
+  }
+
+  private void writeMergeState(long floor) throws IOException {
     index.writeCheckpoint(
         writer -> {
           writer.writeVarint(floor);
@@ -288,10 +311,7 @@ final class DeviceStreamLog {
           writer.writeList(skippedChannels, ChannelId::writeTo);
           merger.writeTo(writer);
         });
-    // A sparse segment leaves no hashes.
-    compactor.compactSegments(merger.getScannedChannels());
-    index.deleteSegmentsBefore(floor);
-    checkpointWorkCount = getWorkCount();
+    mergeStateWorkCount = getWorkCount();
     appendCount = 0;
   }
 
