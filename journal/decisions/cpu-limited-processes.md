@@ -64,8 +64,8 @@ There, 0.2.0 had 6.1 resumptions, 17 dials and 12.3 handshakes for each restart,
 | Four returns of 37 MB gain nothing on real processes. | They were not feedback on this host: 5.1 to 5.2 s of CPU time in either build, with 0.2 resumptions in 0.2.0. |
 | A simulated site at 5% stays isolated for up to 35 s. | The start takes 10 s, and each cold handshake 2 s. The first round of dials leaves before the process knows that it is limited. |
 
-Not built: deferring the device stream and checkpoints until `caughtUp`. Not run: 20,000 devices with CPU costs, and a fleet of machines.
-Still on the monotonic clock: the timeouts of `SyncStateMachine`, `LanEntry`, retention's polls, attachment downloads, punches and reachability probes. Transfers keep their finer `StallMonitor`.
+[starved-fleets.md](starved-fleets.md) continues this, and lists the timeouts that are still on the monotonic clock. Not run: 20,000 devices with CPU costs.
+Transfers keep their finer `StallMonitor`.
 
 ## Options that failed, and wrong guesses
 

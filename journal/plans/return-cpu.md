@@ -7,8 +7,8 @@ every node process, set `_JAVA_OPTIONS` to its agent with `quiet` and `loop=20s`
 
 ## Next steps, largest first
 
-1. **The device stream's replay** is still about a tenth of a shared-core fleet's CPU time. The merge decodes each record, and the delivery reads it again: 12% and 18% of a replay.
-   A testbed whose stores came with their order would avoid the merge.
+1. **Running nodes** take about 3 ms for each live message on a busy core, and returns get only the rest: see [starved-fleets.md](../decisions/starved-fleets.md).
+   The device stream's replay now reads each message once. Its merge still decodes each record, which a testbed whose stores came with their order would avoid.
 2. **Starved sources get small requests.** With six sources on one core, a phone sent 508 requests for 17,600 messages. The minimum size grows only while
    the receiver's own CPU time is short.
 3. **Larger batches of ranges.** Verifying and appending every 50 ms saved 3% of a return in an experiment ([bulk-path-cpu.md](../decisions/bulk-path-cpu.md)). First `RequestPipeline` must stop
