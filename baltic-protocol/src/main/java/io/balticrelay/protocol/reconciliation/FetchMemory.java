@@ -14,7 +14,7 @@ final class FetchMemory {
   /** The further offers that all channels of one link share. */
   private static final int SHARED_OFFER_COUNT = 32_768;
 
-  private final Map<Link, Integer> sharedOfferCounts = new HashMap<>();
+  private final Map<Link, int[]> sharedOfferCounts = new HashMap<>();
   private long reorderBytes;
 
   /** Reserves memory for one offer of a peer that has {@code offerCount} in the channel. */
@@ -22,17 +22,19 @@ final class FetchMemory {
     if (offerCount < RESERVED_OFFER_COUNT) {
       return true;
     }
-    if (sharedOfferCounts.getOrDefault(link, 0) == SHARED_OFFER_COUNT) {
+    int[] count = sharedOfferCounts.computeIfAbsent(link, unused -> new int[1]);
+    if (count[0] == SHARED_OFFER_COUNT) {
       return false;
     }
-    sharedOfferCounts.merge(link, 1, Integer::sum);
+    count[0]++;
     return true;
   }
 
   /** Releases one offer, after which the peer has {@code offerCount} in the channel. */
   void releaseOffer(Link link, int offerCount) {
-    if (offerCount >= RESERVED_OFFER_COUNT) {
-      sharedOfferCounts.computeIfPresent(link, (unused, count) -> count == 1 ? null : count - 1);
+    int[] count = offerCount < RESERVED_OFFER_COUNT ? null : sharedOfferCounts.get(link);
+    if (count != null && --count[0] == 0) {
+      sharedOfferCounts.remove(link);
     }
   }
 
