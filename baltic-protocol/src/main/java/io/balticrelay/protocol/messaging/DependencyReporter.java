@@ -11,6 +11,7 @@ import io.balticrelay.protocol.context.Timer;
 import io.balticrelay.protocol.identity.ChannelId;
 import io.balticrelay.protocol.identity.MemberId;
 import io.balticrelay.protocol.message.Dependency;
+import io.balticrelay.protocol.message.FeedFloor;
 import io.balticrelay.protocol.message.HeaderExtension;
 import io.balticrelay.protocol.message.MessageHeader;
 import io.balticrelay.protocol.message.MessageRange;
@@ -22,6 +23,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -91,9 +93,8 @@ final class DependencyReporter {
     aliasesBySource.remove(source.getId());
     requireScans(range.author());
     if (sessions.size() > 1) {
-      boolean isAboveFloor =
-          source.getLog().getFloors(range.author()).stream()
-              .anyMatch(floor -> floor.sequence() >= range.firstSequence() - 1);
+      FeedFloor floor = source.findHighestFloor(range.author());
+      boolean isAboveFloor = floor != null && floor.sequence() >= range.firstSequence() - 1;
       new Report(source.getId(), range.author(), isBacklog, id -> true)
           .addRange(range, isAboveFloor);
     }
@@ -277,19 +278,34 @@ final class DependencyReporter {
     scanTimer.scheduleWithin(0);
   }
 
+  /** The feed of a {@link Report}'s author in a channel that its headers name. */
+  private static final class NamedFeed {
+    /** The channel's session, or null if the report does not concern it. */
+    final @Nullable ChannelSession target;
+
+    final long length;
+    boolean isDependencyReported;
+
+    /** A length has no timestamp, so it does not replace a dependency under {@code since}. */
+    boolean isLengthReported;
+
+    /** Limits the lookups of tags in the channel to the newest header that names it. */
+    boolean isChecked;
+
+    NamedFeed(@Nullable ChannelSession target, MemberId author) {
+      this.target = target;
+      this.length = target == null ? 0 : target.getChannel().getFeedLength(author);
+    }
+  }
+
   /** Passes on one author's last saved message of each channel, from the newest header down. */
   private final class Report {
     private final ChannelId source;
     private final MemberId author;
     private final boolean isBacklog;
     private final Predicate<ChannelId> isTarget;
-    private final Set<ChannelId> reportedDependencyAliases = new HashSet<>();
-
-    /** A length has no timestamp, so it does not replace a dependency under {@code since}. */
-    private final Set<ChannelId> reportedLengthAliases = new HashSet<>();
-
-    /** Limits the lookups of tags in a channel to the newest header that names it. */
-    private final Set<ChannelId> checkedAliases = new HashSet<>();
+    private final Map<ChannelId, NamedFeed> feedsByAlias = new HashMap<>(4);
+    private boolean hasReported;
 
     Report(ChannelId source, MemberId author, boolean isBacklog, Predicate<ChannelId> isTarget) {
       this.source = source;
@@ -299,7 +315,7 @@ final class DependencyReporter {
     }
 
     boolean hasReported() {
-      return !reportedDependencyAliases.isEmpty() || !reportedLengthAliases.isEmpty();
+      return hasReported;
     }
 
     /** With {@code needsInherited}, the headers of the range's predecessors were not reported. */
@@ -310,26 +326,35 @@ final class DependencyReporter {
             needsInherited || DependencyCipher.hasEncryptedChange(signed)
                 ? decryptHeader(signed)
                 : signed;
-        List<Dependency> saved = new ArrayList<>();
-        boolean hasSideBranch = HeaderExtension.hasSideBranch(header);
-        if (header != null && (hasSideBranch || hasTarget(header.dependencies()))) {
-          saved.addAll(HeaderExtension.getSavedDependencies(header));
+        if (header != null) {
+          addHeader(header, needsInherited);
         }
-        if (needsInherited || hasSideBranch) {
-          saved.addAll(HeaderExtension.getSavedInheritedDependencies(header));
-        }
-        if (!saved.isEmpty()) {
-          addDependencies(saved, hasSideBranch, reportedDependencyAliases);
-        }
-        addLengths(HeaderExtension.getSavedLengths(header));
-        markChecked(header == null ? List.of() : header.dependencies());
-        markChecked(saved);
       }
     }
 
-    private boolean hasTarget(List<Dependency> dependencies) {
+    private void addHeader(MessageHeader header, boolean needsInherited) {
+      boolean hasSideBranch = HeaderExtension.hasSideBranch(header);
+      List<Dependency> saved =
+          hasSideBranch || hasMissingDependency(header.dependencies())
+              ? HeaderExtension.getSavedDependencies(header)
+              : List.of();
+      if (needsInherited || hasSideBranch) {
+        saved = new ArrayList<>(saved);
+        saved.addAll(HeaderExtension.getSavedInheritedDependencies(header));
+      }
+      if (!saved.isEmpty()) {
+        addDependencies(saved, hasSideBranch);
+        markChecked(saved);
+      }
+      addLengths(HeaderExtension.getSavedLengths(header));
+      markChecked(header.dependencies());
+    }
+
+    private boolean hasMissingDependency(List<Dependency> dependencies) {
       for (int index = 0; index < dependencies.size(); index++) {
-        if (findTarget(dependencies.get(index), reportedDependencyAliases) != null) {
+        Dependency dependency = dependencies.get(index);
+        NamedFeed feed = getFeed(dependency.channel());
+        if (!feed.isDependencyReported && isMissing(feed, dependency)) {
           return true;
         }
       }
@@ -338,7 +363,7 @@ final class DependencyReporter {
 
     private void markChecked(List<Dependency> dependencies) {
       for (int index = 0; index < dependencies.size(); index++) {
-        checkedAliases.add(dependencies.get(index).channel());
+        getFeed(dependencies.get(index).channel()).isChecked = true;
       }
     }
 
@@ -350,71 +375,89 @@ final class DependencyReporter {
     boolean hasUnmarkedDependency(@Nullable MessageHeader header) {
       List<Dependency> unmarked = new ArrayList<>(HeaderExtension.getInheritedDependencies(header));
       unmarked.removeAll(HeaderExtension.getSavedInheritedDependencies(header));
-      return hasTarget(unmarked);
+      return hasMissingDependency(unmarked);
     }
 
     void addLengths(Map<ChannelId, Long> lengths) {
       if (lengths.isEmpty()) {
         return;
       }
-      lengths.forEach(
-          (alias, length) ->
-              addDependencies(
-                  List.of(new Dependency(alias, length, 0)), false, reportedLengthAliases));
+      for (Map.Entry<ChannelId, Long> entry : lengths.entrySet()) {
+        NamedFeed feed = getFeed(entry.getKey());
+        Dependency dependency = new Dependency(entry.getKey(), entry.getValue(), 0);
+        if (!feed.isLengthReported && isMissing(feed, dependency)) {
+          feed.isLengthReported = true;
+          reportDependency(feed, source.value(), dependency);
+        }
+      }
     }
 
     /** Takes the {@code dependencies} of one header, which has one for each branch of a feed. */
-    private void addDependencies(
-        List<Dependency> dependencies, boolean hasSideBranch, Set<ChannelId> reportedAliases) {
-      List<ChannelId> aliases = new ArrayList<>(0);
+    private void addDependencies(List<Dependency> dependencies, boolean hasSideBranch) {
+      List<NamedFeed> reportedFeeds = new ArrayList<>(dependencies.size());
       for (Dependency dependency : dependencies) {
-        ChannelSession target = findTarget(dependency, reportedAliases);
-        if (target != null) {
-          aliases.add(dependency.channel());
+        NamedFeed feed = getFeed(dependency.channel());
+        if (!feed.isDependencyReported && isMissing(feed, dependency)) {
+          reportedFeeds.add(feed);
           long chainId = hasSideBranch ? dependency.tag() : getChainId(dependency, dependencies);
-          target.getCatchUp().addSavedDependency(author, chainId, dependency, isBacklog);
+          reportDependency(feed, chainId, dependency);
         }
       }
-      reportedAliases.addAll(aliases);
+      for (NamedFeed feed : reportedFeeds) {
+        feed.isDependencyReported = true;
+      }
+    }
+
+    private void reportDependency(NamedFeed feed, long chainId, Dependency dependency) {
+      hasReported = true;
+      Objects.requireNonNull(feed.target)
+          .getCatchUp()
+          .addSavedDependency(author, chainId, dependency, isBacklog);
     }
 
     /** Only the sole dependencies of an unforked feed's headers follow one another. */
     private long getChainId(Dependency dependency, List<Dependency> dependencies) {
+      int branchCount = 0;
+      for (Dependency other : dependencies) {
+        branchCount += other.channel().equals(dependency.channel()) ? 1 : 0;
+      }
       ChannelSession session = sessions.get(source);
       boolean isSoleChain =
           dependency.isLength()
-              || (session != null
-                  && session.getChannel().getLog().getHeads(author).size() <= 1
-                  && dependencies.stream()
-                          .filter(other -> other.channel().equals(dependency.channel()))
-                          .count()
-                      == 1);
+              || (branchCount == 1
+                  && session != null
+                  && session.getChannel().getLog().getHeads(author).size() <= 1);
       return isSoleChain ? source.value() : dependency.tag();
     }
 
-    /**
-     * Returns the followed channel that lacks {@code dependency} and is yet to be told, or null.
-     */
-    private @Nullable ChannelSession findTarget(
-        Dependency dependency, Set<ChannelId> reportedAliases) {
-      if (author.equals(context.getSelf()) || reportedAliases.contains(dependency.channel())) {
+    private NamedFeed getFeed(ChannelId alias) {
+      NamedFeed feed = feedsByAlias.get(alias);
+      if (feed == null) {
+        feed = new NamedFeed(findTarget(alias), author);
+        feedsByAlias.put(alias, feed);
+      }
+      return feed;
+    }
+
+    /** Returns the followed channel that {@code alias} names, or null if it is not to be told. */
+    private @Nullable ChannelSession findTarget(ChannelId alias) {
+      if (author.equals(context.getSelf())) {
         return null;
       }
-      ChannelId id = context.getPrivacyPolicy().resolveAlias(author, dependency.channel());
+      ChannelId id = context.getPrivacyPolicy().resolveAlias(author, alias);
       ChannelSession target = sessions.get(id);
       return target != null
               && !id.equals(source)
               && isTarget.test(id)
               && target.getChannel().getRole() == Channel.Role.FOLLOWER
-              && isMissing(target.getChannel(), dependency)
           ? target
           : null;
     }
 
-    private boolean isMissing(Channel target, Dependency dependency) {
-      return dependency.sequence() > target.getFeedLength(author)
-          || (!checkedAliases.contains(dependency.channel())
-              && target.lacksMessage(author, dependency));
+    private boolean isMissing(NamedFeed feed, Dependency dependency) {
+      return feed.target != null
+          && (dependency.sequence() > feed.length
+              || (!feed.isChecked && feed.target.getChannel().lacksMessage(author, dependency)));
     }
   }
 }
