@@ -52,12 +52,14 @@ final class OfferQueue {
     return null;
   }
 
-  /** Inserts {@code offer}, or moves it if its key has become earlier. */
-  void enqueueOffer(MissingFeed.AdvertisedHead offer) {
+  /** Inserts {@code offer}, or moves it if its key has become earlier. Returns false if neither. */
+  boolean enqueueOffer(MissingFeed.AdvertisedHead offer) {
     long key = computeKey(offer);
-    if (offer.bucket == null || key < offer.bucket.key) {
+    boolean isEarlier = offer.bucket == null || key < offer.bucket.key;
+    if (isEarlier) {
       moveOffer(offer, key);
     }
+    return isEarlier;
   }
 
   void dequeueOffer(MissingFeed.AdvertisedHead offer) {
