@@ -97,7 +97,7 @@ public final class AuthorNameFetcher {
 
   /** Called after an append and a status, and once a second. */
   public void updateNames() {
-    if (store.getNameCount() == 0 && channel.getPeers().stream().noneMatch(this::hasOtherNames)) {
+    if (store.getNameCount() == 0 && !hasPeerWithOtherNames()) {
       return;
     }
     long nowMillis = context.getTimeMillis();
@@ -118,6 +118,15 @@ public final class AuthorNameFetcher {
       isFetching = true;
       exchange.queueFetch(this::startFetch);
     }
+  }
+
+  private boolean hasPeerWithOtherNames() {
+    for (ChannelPeer peer : channel.getPeers()) {
+      if (hasOtherNames(peer)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private int countHeads() {

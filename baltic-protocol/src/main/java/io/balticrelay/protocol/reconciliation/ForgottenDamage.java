@@ -58,12 +58,13 @@ final class ForgottenDamage {
 
   /** Stops covering the messages that {@code range} has repaired, so that new damage counts. */
   void removeRepairedMessages(MessageRange range) {
-    if (spans.stream()
-        .anyMatch(
-            span ->
-                span.author().equals(range.author())
-                    && span.firstSequence() <= range.getLastSequence()
-                    && span.lastSequence() >= range.firstSequence())) {
+    if (!spans.isEmpty()
+        && spans.stream()
+            .anyMatch(
+                span ->
+                    span.author().equals(range.author())
+                        && span.firstSequence() <= range.getLastSequence()
+                        && span.lastSequence() >= range.firstSequence())) {
       channel.getContext().tryStoreOperation(() -> retainDamagedMessages(range.author()));
     }
   }
