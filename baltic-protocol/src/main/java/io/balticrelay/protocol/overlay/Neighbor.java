@@ -36,6 +36,11 @@ public interface Neighbor {
   /** Returns whether the peer has missed heartbeats, or says that its access link is overloaded. */
   boolean isCongested();
 
+  /** Returns whether a frame has arrived. Until then the peer's end may never come up. */
+  default boolean isConfirmed() {
+    return true;
+  }
+
   /** Returns whether a heartbeat is overdue. The link stays open, but the peer is probably gone. */
   boolean isSuspected();
 
