@@ -9,4 +9,4 @@ responsive until its first heartbeat was overdue, which takes 5 s.
 
 **Fix.** A claim needs a responsive link on which a frame has arrived (`Neighbor.isConfirmed`). The application sees only such links too.
 
-**Test.** The seed, which failed without the fix at that commit. No unit test covers the rule.
+**Test.** `UnconfirmedLinkTest`. The seed passes too, but the fix has shifted its events again.
