@@ -15,7 +15,6 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A device's attachments. Not thread-safe. */
@@ -221,10 +220,13 @@ public final class AttachmentService {
    */
   public Set<ChannelId> listUnconfirmedChannels() {
     saver.checkHolders();
-    return table.getDurableIds().stream()
-        .filter(id -> !saver.isHandedOver(id))
-        .map(AttachmentId::channel)
-        .collect(Collectors.toCollection(TreeSet::new));
+    Set<ChannelId> channels = new TreeSet<>();
+    for (AttachmentId id : table.getDurableIds()) {
+      if (!saver.isHandedOver(id)) {
+        channels.add(id.channel());
+      }
+    }
+    return channels;
   }
 
   public long getPinnedBytes() {

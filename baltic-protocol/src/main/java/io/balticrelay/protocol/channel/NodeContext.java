@@ -159,7 +159,12 @@ public final class NodeContext extends PortContext {
   }
 
   public boolean hasResponsiveLink() {
-    return links.values().stream().anyMatch(link -> !link.getNeighbor().isSuspected());
+    for (Link link : links.values()) {
+      if (!link.getNeighbor().isSuspected()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   public @Nullable Link findLink(Neighbor neighbor) {

@@ -8,12 +8,20 @@ import java.security.NoSuchAlgorithmException;
 public final class Identifiers {
   private static final int HEX_DIGIT_COUNT = 16;
 
+  /** The lookup of a digest costs six times the hash of a key. */
+  private static final ThreadLocal<MessageDigest> DIGEST =
+      ThreadLocal.withInitial(Identifiers::createDigest);
+
   private Identifiers() {}
 
   /** Returns the first 8 bytes of the SHA-256 hash of {@code bytes}. */
   public static long hashToLong(byte[] bytes) {
+    return ByteBuffer.wrap(DIGEST.get().digest(bytes)).getLong();
+  }
+
+  private static MessageDigest createDigest() {
     try {
-      return ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(bytes)).getLong();
+      return MessageDigest.getInstance("SHA-256");
     } catch (NoSuchAlgorithmException e) {
       throw new IllegalStateException("the platform has no SHA-256 provider", e);
     }

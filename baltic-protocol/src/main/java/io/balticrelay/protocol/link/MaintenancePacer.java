@@ -34,6 +34,11 @@ public final class MaintenancePacer {
     return isDue;
   }
 
+  /** Returns whether the next tick is due for an event, or for the last tick's pending work. */
+  public boolean hasRecentEvent() {
+    return activeTickCount > 0;
+  }
+
   /** Returns whether the scans run in the current tick. */
   public boolean isDue() {
     return isDue;

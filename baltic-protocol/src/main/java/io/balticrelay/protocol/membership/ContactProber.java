@@ -57,15 +57,18 @@ final class ContactProber {
   }
 
   void onTick(Set<ChannelId> carriedChannels) {
-    probeContacts(carriedChannels);
-    searchSilentContacts();
+    boolean isStableRoot = false;
+    // A new root has not probed yet, and its failures may be old.
+    boolean isReporter = false;
+    for (ChannelId scope : Scopes.DIRECTORIES) {
+      isStableRoot |= roots.isStableRoot(scope);
+      isReporter |= election.isRoot(scope) && roots.isComparable(scope);
+    }
+    probeContacts(carriedChannels, isStableRoot);
+    searchSilentContacts(isReporter);
   }
 
-  private void searchSilentContacts() {
-    // A new root has not probed yet, and its failures may be old.
-    boolean isReporter =
-        Scopes.DIRECTORIES.stream()
-            .anyMatch(scope -> election.isRoot(scope) && roots.isComparable(scope));
+  private void searchSilentContacts(boolean isReporter) {
     election.setSilentContacts(isReporter ? contactSearch.listSilentAddresses() : List.of());
     Set<InetSocketAddress> reportedAddresses = new HashSet<>();
     Scopes.DIRECTORIES.forEach(
@@ -100,8 +103,7 @@ final class ContactProber {
     contactSearch.recordRoots(contact, rootIds);
   }
 
-  private void probeContacts(Set<ChannelId> carriedChannels) {
-    boolean isMembershipRoot = Scopes.DIRECTORIES.stream().anyMatch(roots::isStableRoot);
+  private void probeContacts(Set<ChannelId> carriedChannels, boolean isMembershipRoot) {
     if (isMembershipRoot && contacts.getSilenceMillis() > CONTACT_SILENCE_MILLIS) {
       contacts.probeContacts(SILENT_PROBE_COUNT);
     }

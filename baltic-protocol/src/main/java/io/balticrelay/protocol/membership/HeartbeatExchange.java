@@ -160,16 +160,21 @@ final class HeartbeatExchange {
 
   private void selectMonitoredLinks() {
     fastModeTickCount = Math.max(0, fastModeTickCount - 1);
-    if (monitoredLinks.stream().anyMatch(link -> link.isSuspected() || link.session.isClosed())
-        || activeView.getLinks().stream().noneMatch(link -> !link.isSuspected() && !isIdle(link))) {
+    boolean hasWatchedLink = false;
+    boolean isShortestRequested = false;
+    for (ActiveLink link : activeView.getLinks()) {
+      hasWatchedLink = hasWatchedLink || (!isIdle(link) && !link.isSuspected());
+      isShortestRequested |= link.peerRequestMillis == SHORTEST_MILLIS;
+    }
+    for (ActiveLink link : monitoredLinks) {
+      hasWatchedLink &= !link.isSuspected() && !link.session.isClosed();
+    }
+    if (!hasWatchedLink) {
       startFastMode();
     }
     // A neighbor that asks for the shortest interval may depend on this member's counters.
     boolean isLowPower =
-        !self.getDescriptor().isLaptop()
-            && fastModeTickCount == 0
-            && activeView.getLinks().stream()
-                .noneMatch(link -> link.peerRequestMillis == SHORTEST_MILLIS);
+        !self.getDescriptor().isLaptop() && fastModeTickCount == 0 && !isShortestRequested;
     monitoredIntervalMillis = isLowPower ? MONITORED_MILLIS : SHORTEST_MILLIS;
     Map<ChannelId, ActiveLink> nextHops = election.getNextHops();
     monitoredLinks = new HashSet<>();

@@ -576,7 +576,16 @@ final class RootElection {
   }
 
   boolean hasSameRoots(ActiveLink link) {
-    return listSharedElections(link).stream().allMatch(each -> hasSameRoot(each.scope, link));
+    return hasSameRoots(Scopes.DIRECTORIES, link) && hasSameRoots(link.sharedChannels, link);
+  }
+
+  private boolean hasSameRoots(List<ChannelId> scopes, ActiveLink link) {
+    for (ChannelId scope : scopes) {
+      if (!hasSameRoot(scope, link)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   boolean hasSameRoot(ChannelId scope, ActiveLink link) {
