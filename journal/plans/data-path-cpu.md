@@ -36,10 +36,8 @@ The targets compare with 4dfb187f. "Idle" is f09fb57d on an idle machine, before
 3. **Ticks on the wall clock's grid.** 4 to 6% on one host, and perhaps more where processes share a core and a tunnel. Check the load delay, which measures the ticks' lateness.
 4. **Headers that do not grow with the channel count.** Every message repeats its author's last post in all other channels. Repeating
    that only in every nth message would need readers above a floor to wait for the next complete one. This limits 500 channels.
-5. **Deadlines for the scans of each second. Not started.** Some 20 `runMaintenance` methods also serve as retries and as fallbacks for
-   missed events, so each needs its own audit. They are 8% of an idle second with 3 channels, and 6% under load with 500.
-   `LogPruner.scheduleChecks` has a wake-up of its own, which could share the protocol's tick. A third of the measured idle second
-   is the compiler, and a fifth is the testbed's status call.
+5. **The scans that remain in a tick.** Idle channels and a stable overlay are [paced](../decisions/paced-ticks.md). A return's tick still scans its feeds for evidence,
+   and `Publisher.storeFrontier` could leave a save's critical path. A third of the measured idle second is the compiler, and a quarter the testbed's status call.
 6. **The cost for each feed.** Signatures are 7% of a return, comparing heads 3%, evidence 3%, claiming spans 3% and `DependencyReporter` 3%.
 7. **RSS.** An archive of only the loaded classes trades 6 MiB for 2% of a short return, and a smaller heap 3 MiB for 3% of a long one.
 
