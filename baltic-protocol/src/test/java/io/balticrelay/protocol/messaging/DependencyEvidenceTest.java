@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.balticrelay.protocol.FakeSignatures;
 import io.balticrelay.protocol.channel.ChannelFrame;
+import io.balticrelay.protocol.channel.FetchPriority;
 import io.balticrelay.protocol.channel.Statement;
 import io.balticrelay.protocol.channel.SyncState;
 import io.balticrelay.protocol.identity.ChannelId;
@@ -96,11 +97,16 @@ class DependencyEvidenceTest {
     fleet.linkDevices(source, fleet.addDevice(DeviceClass.LAPTOP));
     fleet.advanceTime(20_000);
     reader.service.followChannel(JOBS);
+    reader.service.setPriority(CHAT, FetchPriority.PAUSED);
     fleet.linkToAll(reader, List.of(source, chatHolders.get(1)));
-    source.findLink(reader).bulkBytesPerMilli = 250;
+    source.findLink(reader).bulkBytesPerMilli = 50;
+    fleet.advanceTime(2_500);
+    reader.service.setPriority(CHAT, FetchPriority.NORMAL);
+    fleet.advanceTime(1_500);
+    source.findLink(reader).bulkBytesPerMilli = 1_000_000;
 
-    for (int index = 0; index < 300; index++) {
-      fleet.advanceTime(50);
+    for (int index = 0; index < 1_000; index++) {
+      fleet.advanceTime(10);
       assertThat(getJobsState()).isNotEqualTo(SyncState.CURRENT);
     }
 
