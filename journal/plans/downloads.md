@@ -12,8 +12,8 @@ so it is not in the product. One `morning` with 600 devices takes ten CPU minute
 3. **Phones below 5 Mbit/s** idle for 12 to 25 s of 250 under the budget, and behind a policer drop two packets in five. Both appear only with returning devices as
    sources, whose ranges have 128 KiB. Starting a long path with three sources in place of 16 changed the goodput by -3 to +3 points with laptops as sources, and was dropped.
 4. **The renewal of evidence** for moved heads still costs the weakest phones of `field` 3 to 8 s.
-5. **A source without a response** stays stalled once its request is abandoned, after 30 s, while other peers have offers.
-6. **A long path** is limited by the reorder buffer of 8 MB and the budget's 6 MB: about 13 Mbit/s behind a saturated uplink, and 80 on a satellite link.
+5. **A source that times out twice** on one link stays stalled while other peers have offers.
+6. **A long path** is limited by the reorder buffer of 8 MB and the budget's 6 MB to 80 Mbit/s on a satellite link. Behind a saturated uplink, [the start takes too long](../bugs/network/saturated-uplink-slow-start.md).
 7. **A site fetches through one member**, and so through one member's sources. Its members could divide the feeds.
 8. **`steady`'s median** has 0.5 s of ramp-up, headers and the last request. It was not worked on.
 9. **Under load**, a member that trails by over 5 s cannot be `caughtUp`, while the checker counts it as complete up to 10 s. The load delay's parts were not measured alone.

@@ -14,7 +14,7 @@ and the returns by overhead; `show.py` prints one device and `sum.py` one line f
 1. **Symmetric NATs under 256 mappings** have one punch in 31 s, which succeeds about 3 times in 4, and its laptop may leave. No order of punches removes that, and the relays
    have under half of the uplink that those phones need. The sockets of a failed punch stay mapped for 31 s, so the cone could probe them again at no cost to the small NAT.
 2. **Pool the fast laptops of all channels.** Punch any fast laptop, and tunnel through it to its neighbors in the channel. On seed 112 one channel has five and two have one.
-3. **A relay behind a policer or a queue under 30 ms** sees no delay, keeps no limit and drops 10% to 15%. TCP then gets almost nothing (`G 0,21 6`).
+3. **Punch a source that has every channel of the backlog,** and spread a relay's bursts over a TCP phone's stripes. [The relays' uplinks](../decisions/relay-uplinks.md) has the traces of both.
 4. **`morning` seed 102** has a live p99 of 7 s and three `lost`, untraced. Simulated `steady` (900 devices, seed 77031) has a live p99 of 356 ms, which I did not compare with an earlier build.
    A relay's delay also makes links look congested, so members open more; see extended seed 124160 in the decision.
 5. **Overload** and **a saturated uplink** are in [the plan of the download side](downloads.md).

@@ -15,6 +15,6 @@ Found by CI: in `ExperimentTest`, shuffles gave less than a third of the repairs
 
 **Fix.** Once a member has had its random links, it replaces a lost one with a shuffled entry that is three hops away, like a walk's last member. It walks only if it has none. A joiner walks as before.
 
-**Cost.** The survivors opened 2 to 10% more links. An entry may be two minutes old, so its member may have left.
+**Cost.** The survivors opened 2 to 10% more links. An entry may be two minutes old, so its member may have left. In `churn30` the number of links [does not change](../../decisions/relay-uplinks.md#shuffled-entries-in-place-of-walks).
 
 **Tests.** `ExperimentTest.shufflesGiveAThirdOfEachSeedsRepairs` and `membersRepairFromShuffledEntriesWithEveryContactDown`, unchanged.
