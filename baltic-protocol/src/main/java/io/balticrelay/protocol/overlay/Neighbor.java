@@ -82,5 +82,17 @@ public interface Neighbor {
 
     /** Reports that {@link Overlay#isSettled} has become true. */
     default void onSettled(ChannelId channel) {}
+
+    default DownloadStatus getDownloadStatus() {
+      return DownloadStatus.IDLE;
+    }
+
+    /**
+     * Returns the announced bytes that {@code channel} lacks, or {@code Long.MAX_VALUE} before its
+     * first comparison.
+     */
+    default long estimateBacklogBytes(ChannelId channel) {
+      return 0;
+    }
   }
 }

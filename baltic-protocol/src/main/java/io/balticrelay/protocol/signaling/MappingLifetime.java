@@ -6,10 +6,9 @@ import io.balticrelay.protocol.link.Session;
 import io.balticrelay.protocol.link.SessionTable;
 import io.balticrelay.protocol.port.Candidate;
 import io.balticrelay.protocol.port.MappingState;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.HashSet;
-import java.util.List;
+import java.util.LinkedHashSet;
 import java.util.Set;
 
 /**
@@ -20,71 +19,90 @@ final class MappingLifetime {
   /** Just above the timeouts of Linux and of most routers, and then those of RFC 4787. */
   private static final int[] IDLE_MILLIS = {31_000, 61_000, 121_000};
 
-  private static final Backoff BACKOFF = new Backoff(5000, 600_000);
-
   /** A test lasts half a minute, and fails if its server leaves or is overloaded meanwhile. */
-  private static final int MAX_SERVER_COUNT = 3;
+  private static final int FIRST_SERVER_COUNT = 3;
+
+  /**
+   * An interruption fails all tests that end during it. Further ones therefore start while the
+   * first are running, at first at the initial delay.
+   */
+  private static final Backoff BACKOFF = new Backoff(8000, 600_000);
+
+  private static final int UNDELAYED_ROUND_COUNT = 4;
+
+  /** The tests of one idle time. Each round after the first has one test. */
+  private static final class Step {
+    final int index;
+    final Set<InetSocketAddress> roundServers = new HashSet<>();
+    int roundCount;
+    long nextRoundMillis = Long.MAX_VALUE;
+
+    Step(int index) {
+      this.index = index;
+    }
+  }
 
   private final LocalMember self;
   private final SessionTable sessions;
-  private final PathSelector paths;
   private final MappingBudget budget;
+  private Step step = new Step(0);
 
-  /** The servers of the present step's running tests. Each step has its own set. */
-  private Set<InetSocketAddress> servers = new HashSet<>();
-
-  private List<InetAddress> mappedHosts = List.of();
-  private int stepIndex;
-  private int failureCount;
-  private long nextTestMillis;
-
-  MappingLifetime(
-      LocalMember self, SessionTable sessions, PathSelector paths, MappingBudget budget) {
+  MappingLifetime(LocalMember self, SessionTable sessions, MappingBudget budget) {
     this.self = self;
     this.sessions = sessions;
-    this.paths = paths;
     this.budget = budget;
+  }
+
+  /** Discards the running tests, because the device is behind another NAT. */
+  void restartMeasurement() {
+    step = new Step(0);
   }
 
   /** Starts the tests that are due, with relays and public peers as their servers. */
   void advanceMeasurement() {
-    List<InetAddress> hosts = paths.getMappedHosts();
-    if (!hosts.containsAll(mappedHosts) || !mappedHosts.containsAll(hosts)) {
-      mappedHosts = hosts;
-      startStep(0);
-      budget.resetMeasurements();
-    }
-    if (stepIndex == IDLE_MILLIS.length || self.getTimeMillis() < nextTestMillis) {
+    if (step.index == IDLE_MILLIS.length) {
       return;
+    } else if (self.getTimeMillis() >= step.nextRoundMillis) {
+      step.nextRoundMillis = Long.MAX_VALUE;
+      step.roundServers.clear();
+      step.roundCount++;
     }
-    for (Session session : sessions.getAll()) {
-      Candidate path = session.getConnection().getPath();
-      if (servers.size() < MAX_SERVER_COUNT
-          && (path.kind() == Candidate.Kind.RELAY
-              || (PathSelector.isPublicSession(session) && !path.isTcp() && !session.isOnLan()))
-          && PathSelector.isIpv4(path.address())
-          && servers.add(path.address())) {
-        startTest(path.address());
-      }
+    int missingCount = (step.roundCount == 0 ? FIRST_SERVER_COUNT : 1) - step.roundServers.size();
+    if (missingCount > 0) {
+      self.pickSample(listUntestedServers(), missingCount).forEach(this::startTest);
     }
   }
 
-  private void startStep(int index) {
-    stepIndex = index;
-    servers = new HashSet<>();
+  private Set<InetSocketAddress> listUntestedServers() {
+    Set<InetSocketAddress> servers = new LinkedHashSet<>();
+    for (Session session : sessions.getAll()) {
+      Candidate path = session.getConnection().getPath();
+      if ((path.kind() == Candidate.Kind.RELAY
+              || (PathSelector.isPublicSession(session) && !path.isTcp() && !session.isOnLan()))
+          && PathSelector.isIpv4(path.address())
+          && !step.roundServers.contains(path.address())) {
+        servers.add(path.address());
+      }
+    }
+    return servers;
   }
 
   @SuppressWarnings("ReferenceEquality")
   private void startTest(InetSocketAddress server) {
+    if (step.roundServers.isEmpty()) {
+      step.nextRoundMillis =
+          self.getTimeMillis()
+              + BACKOFF.getDelayMillis(step.roundCount - UNDELAYED_ROUND_COUNT, self.getRandom());
+    }
+    step.roundServers.add(server);
     long startMillis = budget.getTimeMillis();
-    Set<InetSocketAddress> stepServers = servers;
+    Step testedStep = step;
     self.getTransport()
         .testMapping(
             server,
-            IDLE_MILLIS[stepIndex],
+            IDLE_MILLIS[step.index],
             state -> {
-              if (stepServers == servers) {
-                servers.remove(server);
+              if (testedStep == step) {
                 onResult(state, budget.getTimeMillis() - startMillis);
               }
             });
@@ -92,14 +110,17 @@ final class MappingLifetime {
 
   /** {@code elapsedMillis} includes a suspension, in which the mapping has aged too. */
   private void onResult(MappingState state, long elapsedMillis) {
+    int idleMillis = IDLE_MILLIS[step.index];
     if (state == MappingState.PRESENT) {
-      startStep(stepIndex + 1);
-    } else if (state == MappingState.ABSENT && elapsedMillis < 2L * IDLE_MILLIS[stepIndex]) {
-      startStep(IDLE_MILLIS.length);
-      budget.setLifetimeMillis(elapsedMillis);
-    } else {
-      nextTestMillis =
-          self.getTimeMillis() + BACKOFF.getDelayMillis(++failureCount, self.getRandom());
+      step = new Step(step.index + 1);
+      // A shorter lifetime is the hint of another NAT.
+      if (step.index == IDLE_MILLIS.length
+          || budget.getLifetimeMillis() < IDLE_MILLIS[step.index]) {
+        budget.setLifetimeMillis(0);
+      }
+    } else if (state == MappingState.ABSENT && elapsedMillis < 2L * idleMillis) {
+      step = new Step(IDLE_MILLIS.length);
+      budget.setLifetimeMillis((int) elapsedMillis);
     }
   }
 }

@@ -10,16 +10,21 @@ import io.balticrelay.protocol.wire.schema.SignalingSchema;
  * Proposes, accepts or rejects a punch for the link that carries it. It names no address.
  *
  * @param hasSockets whether the sender's symmetric NAT holds the mappings of its sockets
+ * @param probeCount the probes that a symmetric end's catch-up asks the cone end to lease, or 0
  */
-public record PunchFrame(boolean hasLease, boolean isUrgent, boolean hasSockets)
+public record PunchFrame(boolean hasLease, boolean isUrgent, boolean hasSockets, int probeCount)
     implements ControlFrame {
   public PunchFrame(boolean hasLease, boolean isUrgent) {
-    this(hasLease, isUrgent, false);
+    this(hasLease, isUrgent, false, 0);
   }
 
   public static PunchFrame readFrom(WireReader reader) {
     SignalingSchema.Punch proto = reader.readProto(SignalingSchema.Punch.parser());
-    return new PunchFrame(proto.getHasLease(), proto.getIsUrgent(), proto.getHasSockets());
+    return new PunchFrame(
+        proto.getHasLease(),
+        proto.getIsUrgent(),
+        proto.getHasSockets(),
+        Math.max(0, proto.getProbeCount()));
   }
 
   @Override
@@ -34,6 +39,7 @@ public record PunchFrame(boolean hasLease, boolean isUrgent, boolean hasSockets)
             .setHasLease(hasLease)
             .setIsUrgent(isUrgent)
             .setHasSockets(hasSockets)
+            .setProbeCount(probeCount)
             .build());
   }
 }

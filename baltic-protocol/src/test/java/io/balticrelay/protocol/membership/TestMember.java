@@ -12,6 +12,7 @@ import io.balticrelay.protocol.message.Hash;
 import io.balticrelay.protocol.message.MessageRange;
 import io.balticrelay.protocol.message.Post;
 import io.balticrelay.protocol.message.VerifiedRange;
+import io.balticrelay.protocol.overlay.DownloadStatus;
 import io.balticrelay.protocol.overlay.NatType;
 import io.balticrelay.protocol.overlay.Neighbor;
 import io.balticrelay.protocol.port.Authenticator;
@@ -57,6 +58,9 @@ final class TestMember
   int queueMillis;
 
   int inboundLossPercent;
+
+  DownloadStatus downloadStatus = DownloadStatus.IDLE;
+  final Map<ChannelId, Long> backlogBytes = new HashMap<>();
 
   int resumeEventCount;
   int pingCount;
@@ -248,6 +252,16 @@ final class TestMember
 
   @Override
   public void onRootChanged(ChannelId channel) {}
+
+  @Override
+  public DownloadStatus getDownloadStatus() {
+    return downloadStatus;
+  }
+
+  @Override
+  public long estimateBacklogBytes(ChannelId channel) {
+    return backlogBytes.getOrDefault(channel, 0L);
+  }
 
   @Override
   public void onMemberRevoked(MemberId member) {

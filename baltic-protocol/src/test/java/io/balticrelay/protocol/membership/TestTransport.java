@@ -47,6 +47,9 @@ final class TestTransport implements StubTransport {
   /** How long the NAT keeps an idle mapping. At 0, a test of a mapping never ends. */
   int mappingLifetimeMillis;
 
+  /** A test of a mapping that ends before this time has no result. */
+  long mappingTestOutageEndMillis;
+
   UplinkStatus uplinkStatus = UplinkStatus.IDLE;
 
   /** The birthday punches that this process has started, and that the test is to run. */
@@ -55,7 +58,8 @@ final class TestTransport implements StubTransport {
   /** The links on which this process has said that it holds a lease. */
   final Set<Long> leasedNonces = new HashSet<>();
 
-  record StartedPunch(long nonce, MappingLease lease) {}
+  /** {@code completion} gives both ends of the link a direct path. */
+  record StartedPunch(long nonce, MappingLease lease, Runnable completion) {}
 
   private final Map<Long, TestConnection> awaitedConnections = new HashMap<>();
   private final Set<Long> relayedNonces = new HashSet<>();
@@ -186,8 +190,9 @@ final class TestTransport implements StubTransport {
     network.schedule(
         idleMillis,
         () -> {
-          if (network.members.stream()
-              .anyMatch(member -> member.address.equals(server) && !member.isRunning)) {
+          if (network.getTimeMillis() < mappingTestOutageEndMillis
+              || network.members.stream()
+                  .anyMatch(member -> member.address.equals(server) && !member.isRunning)) {
             resultListener.accept(MappingState.UNKNOWN);
           } else if (mappingLifetimeMillis > 0) {
             resultListener.accept(
@@ -269,15 +274,22 @@ final class TestTransport implements StubTransport {
 
     @Override
     public void probePorts(InetAddress symmetricPeer, MappingLease lease) {
-      startedPunches.add(new StartedPunch(nonce, lease));
+      startedPunches.add(new StartedPunch(nonce, lease, this::completePunch));
       probedHosts.add(symmetricPeer);
     }
 
     @Override
     public void openPunchSockets(InetSocketAddress conePeer, MappingLease lease) {
-      startedPunches.add(new StartedPunch(nonce, lease));
+      startedPunches.add(new StartedPunch(nonce, lease, this::completePunch));
       socketPunchCount++;
       network.schedule(0, () -> lease.onSocketsTested(!isNatFull));
+    }
+
+    private void completePunch() {
+      for (TestConnection end : List.of(this, remote)) {
+        end.relay = null;
+        end.getTransport().listener.onPathChanged(end);
+      }
     }
 
     TestTransport getTransport() {
