@@ -71,6 +71,8 @@ and the symmetric phones pay for it. Five runs cannot tell whether that is the c
 | Two weak contacts collapse | `f9212` has 15 Mbit/s of public uplink left, with up to 42% loss and 270 TCP connections. One phone is isolated for 30.4 s. On `39b34fda` another fails five punches in a row through a relay with a round trip of up to 3 s, and ends as `lost`, at 0.3 Mbit/s. I did not trace the punches. |
 | A site behind a satellite link | Nine of the 13 violations of `s9222` are one crew, which needs about 72 s on 33 Mbit/s. |
 
+The test of the lifetime is [corrected, and the cone's lease partly](last-punch.md).
+
 ## Random faults
 
 Of 3,050 new extended seeds, two fail: 91006130 on `39b34fda`, and 91011176 on `34df2e0c` with both fixes. Each has one `caughtUp` that is 31 or 32 s late. In both the faulty member
