@@ -17,7 +17,7 @@ read 2,800 to 4,600 times, and sent 850 to 1,070 times. It woke for each burst o
 | Reads pause for up to 8 ms (`ReadPacer`). The firewall sleeps for the same pauses, and keeps one datagram for a bundle's packets. | Both | `TransportBenchmark transfer 8 37`, three times side by side: the receiver's 805 to 949 ms became 627 to 750. The transfer took 6.24 to 6.27 s instead of 6.23 to 6.25. |
 | Behind a queue of 25 ms, bursts have up to 32 packets instead of 16 | Product | Simulated `steady`, 600 devices: 33,252 to 24,879 bursts, and 28,722 to 23,384 requests for an acknowledgement |
 | There, a loss no longer cuts the bursts to a quarter | Product | Simulated, eight sources at 50 Mbit/s: 488 to 386 packets a second from the phone, and 565 without either change. Goodput stays at 47.7 Mbit/s. |
-| The runner buffers its record and samples no JVM counters; fewer objects for a small packet | Mostly the testbed | Not measured. Those calls were about 1.5% of all samples on 100 one-core machines. |
+| The runner samples no JVM counters; fewer objects for a small packet | Mostly the testbed | Not measured. Those calls and the record's writes were about 1.5% of all samples on 100 one-core machines. A buffer for the record was removed again, because a killed runner lost its last receipts. |
 
 | Together, against ded54f90 at the same time | Without | With |
 | --- | --- | --- |

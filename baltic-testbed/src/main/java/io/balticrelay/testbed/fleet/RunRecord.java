@@ -3,14 +3,11 @@ package io.balticrelay.testbed.fleet;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 import java.io.BufferedInputStream;
-import java.io.BufferedOutputStream;
 import java.io.Closeable;
 import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.ByteBuffer;
-import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -45,7 +42,6 @@ final class RunRecord implements Closeable {
   }
 
   private final FileChannel channel;
-  private final OutputStream output;
   private final LongSupplier clock;
 
   /** Opens {@code file} for appending, after it has visited the entries and cut a torn tail. */
@@ -54,7 +50,6 @@ final class RunRecord implements Closeable {
     channel = FileChannel.open(file, StandardOpenOption.WRITE);
     long validBytes = readEntries(file, visitor);
     channel.truncate(validBytes).position(validBytes);
-    output = new BufferedOutputStream(Channels.newOutputStream(channel), 1 << 16);
   }
 
   /** Visits the entries up to the first damaged one, and returns their size in bytes. */
@@ -82,7 +77,7 @@ final class RunRecord implements Closeable {
     }
   }
 
-  /** Observations reach the file with the next entry of another kind, or the next sync. */
+  /** Writes without a buffer, so that a kill of the runner loses no entry. */
   synchronized void appendEntry(Kind kind, byte[] body) throws IOException {
     int length = MIN_ENTRY_BYTES + body.length;
     ByteBuffer entry = ByteBuffer.allocate(HEADER_BYTES + length);
@@ -92,17 +87,13 @@ final class RunRecord implements Closeable {
     writer.writeBytes(body);
     entry.putInt(0, length);
     entry.putInt(Integer.BYTES, computeChecksum(entry.slice(HEADER_BYTES, length)));
-    output.write(entry.array());
-    if (kind != Kind.OBSERVATIONS) {
-      output.flush();
+    while (entry.hasRemaining()) {
+      channel.write(entry);
     }
   }
 
   /** Makes the entries durable. Appends continue meanwhile. */
   void syncEntries() throws IOException {
-    synchronized (this) {
-      output.flush();
-    }
     channel.force(false);
   }
 
@@ -113,7 +104,7 @@ final class RunRecord implements Closeable {
   }
 
   @Override
-  public synchronized void close() throws IOException {
-    output.close();
+  public void close() throws IOException {
+    channel.close();
   }
 }

@@ -29,6 +29,16 @@ class RunRecordTest {
   }
 
   @Test
+  void writesAnObservationBeforeAnySyncOrClose() throws IOException {
+    Path file = Files.createFile(directory.resolve("record"));
+    try (RunRecord record = new RunRecord(file, () -> 7, (kind, timeMicros, body) -> {})) {
+      record.appendEntry(RunRecord.Kind.OBSERVATIONS, new byte[] {1});
+
+      assertThat(readValues(file)).containsExactly(1);
+    }
+  }
+
+  @Test
   void continuesAfterTheLastWholeEntryWhereverTheTailIsTorn() throws IOException {
     Path file = Files.createFile(directory.resolve("record"));
     appendEntries(file, 1, 2);
