@@ -48,22 +48,27 @@ final class ClaimRecorder {
     }
   }
 
+  /** Returns whether one claim lasts from {@code sinceMicros} to the run's end. */
+  boolean isClaimedSince(long sinceMicros) {
+    return startMicros <= sinceMicros
+        && findInterruptionTime() > context.workload().getDurationMicros();
+  }
+
   List<DeviceRecord.Claim> finishClaims() {
     recordChange(context.workload().getDurationMicros(), false);
     return claims;
   }
 
   /** A kill and an unfollow end a claim without a report. */
+  private long findInterruptionTime() {
+    return context
+        .timeline()
+        .findTime(startMicros, state -> !state.isRunning() || !state.channels().contains(channel));
+  }
+
   private void endClaim(long nowMicros) {
     if (startMicros != Micros.NEVER) {
-      long endMicros =
-          Math.min(
-              nowMicros,
-              context
-                  .timeline()
-                  .findTime(
-                      startMicros,
-                      state -> !state.isRunning() || !state.channels().contains(channel)));
+      long endMicros = Math.min(nowMicros, findInterruptionTime());
       Interval interval = new Interval(Math.max(0, startMicros), endMicros);
       if (interval.getLengthMicros() > 0) {
         claims.add(new DeviceRecord.Claim(channel, interval));

@@ -49,7 +49,7 @@ final class DeviceRecorder implements DeviceObserver {
 
   DeviceRecorder(RecorderContext context) {
     this.context = context;
-    deviceStream = new DeviceStreamChecker(context);
+    deviceStream = new DeviceStreamChecker(context, this::isCaughtUpSince);
     endMicros = context.workload().getDurationMicros();
     channels = context.timeline().getChannels();
     streams =
@@ -295,6 +295,12 @@ final class DeviceRecorder implements DeviceObserver {
         (name, value) ->
             counters.merge(name, value, RunResult.isMaximum(name) ? Math::max : Long::sum));
     processCounters.clear();
+  }
+
+  private boolean isCaughtUpSince(long sinceMicros) {
+    return context.timeline().getState(endMicros).channels().stream()
+        .map(channel -> streams[Arrays.binarySearch(channels, channel)].claims)
+        .allMatch(claims -> claims.isClaimedSince(sinceMicros));
   }
 
   private boolean isLiveSinceLastSample(long nowMicros) {

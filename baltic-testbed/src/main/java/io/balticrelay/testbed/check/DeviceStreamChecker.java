@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 
 /**
@@ -25,9 +26,11 @@ final class DeviceStreamChecker {
 
   /**
    * A stream that delivers history from before the run this shortly before the end is replaying.
-   * That includes the 3 s between the batches of a CPU-limited node.
    */
-  private static final long REPLAY_MICROS = 5 * Micros.SECOND;
+  private static final long REPLAY_MICROS = 2 * Micros.SECOND;
+
+  /** The same for a node that is catching up, and may leave 3 s between two batches. */
+  private static final long THROTTLED_REPLAY_MICROS = 5 * Micros.SECOND;
 
   /** An author knows its earlier messages only within one disk. */
   private record AuthorDisk(int author, int generation) {}
@@ -36,15 +39,18 @@ final class DeviceStreamChecker {
 
   private final RecorderContext context;
   private final Workload workload;
+  private final LongPredicate isCaughtUpSince;
   private final Map<Integer, BitSet> mergedByChannel = new HashMap<>();
   private final Map<Integer, BitSet> expectedByChannel = new TreeMap<>();
   private final Map<AuthorDisk, Message> newestMessages = new HashMap<>();
   private boolean isOpen;
-  private boolean isReplayingAtEnd;
+  private long lastHistoryMicros = Long.MIN_VALUE;
   private long lastOffset;
 
-  DeviceStreamChecker(RecorderContext context) {
+  /** {@code isCaughtUpSince} tests all followed channels from the given time to the run's end. */
+  DeviceStreamChecker(RecorderContext context, LongPredicate isCaughtUpSince) {
     this.context = context;
+    this.isCaughtUpSince = isCaughtUpSince;
     workload = context.workload();
   }
 
@@ -62,7 +68,7 @@ final class DeviceStreamChecker {
    * of the initial history. The fleet runner lets that finish.
    */
   void recordDelivery(long nowMicros, long offset, long postId) {
-    if (nowMicros > workload.getDurationMicros() && !isReplayingAtEnd) {
+    if (nowMicros > workload.getDurationMicros() && !isReplayingAtEnd()) {
       return;
     }
     int channel = workload.getPostIds().getChannel(postId);
@@ -92,12 +98,20 @@ final class DeviceStreamChecker {
           workload.describeMessage(channel, index) + " arrived again");
     } else {
       getMerged(channel).set(index);
-      isReplayingAtEnd |=
-          nowMicros > workload.getDurationMicros() - REPLAY_MICROS && workload.isHistory(postId);
+      if (workload.isHistory(postId)) {
+        lastHistoryMicros = Math.max(lastHistoryMicros, nowMicros);
+      }
       checkOrder(
           nowMicros,
           new Message(channel, index, workload.getMessages(channel).getTimeMicros(index)));
     }
+  }
+
+  private boolean isReplayingAtEnd() {
+    long endMicros = workload.getDurationMicros();
+    return lastHistoryMicros > endMicros - REPLAY_MICROS
+        || (lastHistoryMicros > endMicros - THROTTLED_REPLAY_MICROS
+            && !isCaughtUpSince.test(lastHistoryMicros - THROTTLED_REPLAY_MICROS));
   }
 
   /** Shortly before the end, notes the messages of the channels' streams that nothing may hold. */

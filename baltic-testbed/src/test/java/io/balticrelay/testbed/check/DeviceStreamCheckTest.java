@@ -88,8 +88,22 @@ class DeviceStreamCheckTest {
     assertThat(checkReplay(20, 31, 33)).containsExactly(Finding.GAP);
   }
 
-  /** The stream delivers the first of three history messages at {@code readSeconds}. */
+  @Test
+  void allowsThrottlingOnlyDuringACatchUp() {
+    assertThat(checkReplayAfterClaim(5, 28, 31, 33)).isEmpty();
+    assertThat(checkReplayAfterClaim(24, 25, 31, 33)).isEmpty();
+    assertThat(checkReplayAfterClaim(5, 25, 31, 33)).containsExactly(Finding.GAP);
+  }
+
   private static List<Finding> checkReplay(double... readSeconds) {
+    return checkReplayAfterClaim(30, readSeconds);
+  }
+
+  /**
+   * The run ends at 29 s. The device is caught up from {@code claimSeconds}, and its stream
+   * delivers the first of three history messages at {@code readSeconds}.
+   */
+  private static List<Finding> checkReplayAfterClaim(double claimSeconds, double... readSeconds) {
     Scenario scenario = new Scenario("replay", 1, 29);
     int device = scenario.addLaptop(NatType.PUBLIC, "first");
     scenario.addHistory("first", List.of(device), 3);
@@ -97,6 +111,7 @@ class DeviceStreamCheckTest {
     ShardRecorder recorder = new ShardRecorder(workload, List.of(device));
     DeviceObserver reader = recorder.getObserver(device);
     reader.onDeviceStreamOpened(0, 0);
+    reader.onCaughtUpChanged(Micros.fromSeconds(claimSeconds), 0, true);
     reader.onSample(10 * Micros.SECOND, 0, 0, 0, 0);
     for (int index = 0; index < readSeconds.length; index++) {
       reader.onDeviceStreamDelivered(
