@@ -91,11 +91,9 @@ final class SourceWait {
     return status != null && status.awaitedSource().distance() > 0;
   }
 
-  /**
-   * Returns whether this device waits for over {@code minCount} messages, and is yet to report it.
-   */
-  boolean isReportPending(int minCount) {
-    return exceedsLog(directMessageCount - minCount)
+  /** Returns whether this device waits for a source, and is yet to report it. */
+  boolean isReportPending() {
+    return exceedsLog(directMessageCount)
         && channel.getContext().getTimeMillis() - directStartMillis < REPORT_DELAY_MILLIS;
   }
 

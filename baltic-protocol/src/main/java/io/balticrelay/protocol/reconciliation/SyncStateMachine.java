@@ -473,8 +473,7 @@ final class SyncStateMachine {
     // Between the expiry of a source's offers and its report, nothing else keeps the peers waiting.
     boolean isTrailing =
         channel.isExpectingBacklog()
-            && (context.getLoadDelayMillis() > 0
-                || sourceWait.isReportPending(MAX_IN_FLIGHT_COUNT));
+            && (context.getLoadDelayMillis() > 0 || sourceWait.isReportPending());
     boolean isExpectingBacklog =
         isFetching()
             && channel.isFetchEnabled()

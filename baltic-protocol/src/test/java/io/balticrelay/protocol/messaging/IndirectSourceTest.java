@@ -15,7 +15,6 @@ import io.balticrelay.protocol.reconciliation.SetStepFrame;
 import io.balticrelay.protocol.wire.WireReader;
 import io.balticrelay.protocol.wire.WireWriter;
 import io.balticrelay.protocol.wire.schema.AntiEntropySchema;
-import io.balticrelay.testing.ExpectedFailure;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -114,9 +113,6 @@ class IndirectSourceTest {
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "a neighbor that lacks up to 128 messages stops expecting them before its report",
-      failurePattern = "after [0-9]+ s. Expecting value to be false")
   void followerWaitsWhenTheOffersOfAFewMessagesExpireSoonAfterAnotherFetch() {
     assertFollowerWaitsAfterEarlyExpiry(MESSAGE_COUNT);
   }
