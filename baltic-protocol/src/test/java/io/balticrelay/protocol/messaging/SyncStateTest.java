@@ -207,6 +207,7 @@ class SyncStateTest {
     other.disconnect();
     fleet.linkDevices(phone, author);
     author.findLink(phone).bulkBytesPerMilli = 150;
+    author.findLink(phone).isEachResponseLimited = true;
     fleet.advanceTime(3_000);
 
     author.disconnect();
