@@ -29,4 +29,4 @@ In seed 5000000501184, all six stores are erased, and an author runs `forget-bac
 messages. The author's release may have ended that member's evidence, which the model does not allow for. That guess is not checked, so the failure stays open.
 On fdc11581 the seed has other steps and passes, without a fix.
 
-On 59303916, 498 of 500 seeds from 5000000800000 pass. 5000000800294 (`plaintext` in `wal`) and 5000000800427 (`silent_jump` in a device stream) are not traced, and are in `UntracedHistoryTest`.
+On 59303916, 498 of 500 seeds from 5000000800000 pass. 5000000800294 (`plaintext` in `wal`) and 5000000800427 (`silent_jump` in a device stream) were not traced then. The first is in `UntracedHistoryTest`, and the second is [fixed](../bugs/order/gap-overtakes-held-messages.md).

@@ -213,6 +213,14 @@ public final class ChannelReader {
                     .anyMatch(branch -> branch.getFloorSequence() == sequence - 1));
   }
 
+  /** Returns whether {@link #followsFloor} holds for a message after {@code sequence + 1}. */
+  public boolean hasFloorAbove(MemberId author, long sequence) {
+    return readLog(
+        (log, end, records) ->
+            log.getIndex().copyFeed(author).getBranches().stream()
+                .anyMatch(branch -> branch.getFloorSequence() > sequence));
+  }
+
   /**
    * Returns whether messages that peers had pruned precede {@code message} without an offset, as in
    * logs that commit d823aec wrote. {@link #read} returns such a message only as its first.

@@ -38,6 +38,13 @@ public interface ChannelStreams {
    */
   boolean followsFloor(StreamEntry entry);
 
+  /**
+   * Returns whether {@code gap} may stand for messages of {@code author} after {@code sequence}.
+   */
+  default boolean mayInterruptFeed(StreamEntry gap, MemberId author, long sequence) {
+    return true;
+  }
+
   /** Returns the fetched channels that may lack messages which are older than some floor. */
   Set<ChannelId> getIncompleteChannels();
 

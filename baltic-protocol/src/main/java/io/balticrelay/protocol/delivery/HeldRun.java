@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A FIFO queue of held messages: all those of one author within a range of one channel's offsets.
- * Its size is constant, apart from {@link #buffer}, because the messages can be read again.
+ * The range may end with a gap that interrupts the feed. Its size is constant, apart from {@link
+ * #buffer}, because the messages can be read again.
  */
 final class HeldRun {
   final ChannelId channel;

@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: every message up to a channel's scan offset is delivered, pruned, or in exactly one
  * {@link HeldRun}. A message is delivered after its dependencies, and after the earlier messages of
  * its feed that have lower sequence numbers. Only messages of the same author can hold it. Pruned
- * messages that were not delivered leave a gap in the output.
+ * messages that were not delivered leave a gap in the output. A gap waits for nothing, so it is
+ * repeated after the held messages of each feed that it interrupts.
  *
  * <p>A message above a floor has lost the dependencies of its predecessors. It waits until the
  * other channels are complete and none of its author's other messages can be delivered: those that
@@ -232,7 +233,9 @@ public final class StreamMerger {
         }
         scanPositions.put(channel, new ScanPosition(position.offset(), position.prefixHash(), 0));
         holdMessage(position, Integer.MAX_VALUE, false);
-      } else if (!entries.get(0).isGap()) {
+      } else if (entries.get(0).isGap()) {
+        holdGap(entries.get(0));
+      } else {
         // A mixed run could order its messages differently from the recorded deliveries.
         entries.forEach(entry -> holdMessage(entry, Integer.MAX_VALUE, true));
       }
@@ -319,6 +322,7 @@ public final class StreamMerger {
       for (StreamEntry entry : entries) {
         if (entry.isGap()) {
           output.add(entry);
+          holdGap(entry);
         } else if (!runsByAuthor.containsKey(entry.author())
             && followsLastDelivered(entry)
             && !isDetached(entry)) {
@@ -438,6 +442,22 @@ public final class StreamMerger {
     run.lastOffset = entry.offset();
     run.lastSequence = entry.sequence();
     run.messageCount++;
+  }
+
+  /** Extends the runs that {@code gap} interrupts to its offset, so that they end with it. */
+  private void holdGap(StreamEntry gap) {
+    runsByAuthor.forEach(
+        (author, runs) -> {
+          for (HeldRun run : runs) {
+            if (run.isOpen
+                && run.channel.equals(gap.channel())
+                && streams.mayInterruptFeed(gap, author, run.lastSequence)) {
+              run.lastOffset = gap.offset();
+              // At the limit, an open run would take the message after the gap.
+              run.isOpen = runs.size() < MAX_FEED_RUN_COUNT;
+            }
+          }
+        });
   }
 
   /** Delivers up to one batch. Returns whether more messages may be deliverable. */
@@ -800,9 +820,12 @@ public final class StreamMerger {
   private void readFirstMessages(MemberId author, HeldRun run) {
     long offset = streams.findNextOffset(run.channel, author, run.afterOffset);
     if (offset == ChannelStreams.ABSENT || offset > run.lastOffset) {
-      pendingGaps.put(run.channel, streams.getFloorEntry(run.channel));
-      removeFirstMessage(author, run, run.lastOffset);
-      return;
+      if (run.lastOffset <= streams.getFloorOffset(run.channel)) {
+        pendingGaps.put(run.channel, streams.getFloorEntry(run.channel));
+        removeFirstMessage(author, run, run.lastOffset);
+        return;
+      }
+      offset = run.lastOffset; // The gap of holdGap.
     }
     long span = run.lastOffset - offset + 1;
     boolean isDense = offset == run.afterOffset + 1 && bufferWeight < 2 * MAX_BUFFER_WEIGHT;

@@ -13,12 +13,4 @@ class UntracedHistoryTest {
   void removedPostLeavesTheDisk() throws IOException {
     assertThat(RandomHistory.runHistory(5000000800294L, null).violations()).isEmpty();
   }
-
-  @Test
-  @ExpectedFailure(
-      bug = "a device stream skips pruned posts without a gap",
-      failurePattern = "silent_jump")
-  void deviceStreamReportsEachJump() throws IOException {
-    assertThat(RandomHistory.runHistory(5000000800427L, null).violations()).isEmpty();
-  }
 }

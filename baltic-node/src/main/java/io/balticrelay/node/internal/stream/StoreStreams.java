@@ -162,6 +162,16 @@ public final class StoreStreams implements ChannelStreams {
   }
 
   @Override
+  public boolean mayInterruptFeed(StreamEntry gap, MemberId author, long sequence) {
+    ChannelReader reader = getReader(gap.channel());
+    ChannelReader.IndexedMessage lostMessage = reader.findIndexedMessage(gap.offset());
+    return !reader.isLeadingGap(gap.offset())
+        && (lostMessage != null
+            ? lostMessage.author().equals(author)
+            : reader.hasFloorAbove(author, sequence));
+  }
+
+  @Override
   public Set<ChannelId> getIncompleteChannels() {
     Set<ChannelId> channels = incompleteChannels.getChannels();
     for (ChannelId channel : channelsAwaitingKey) {
