@@ -30,3 +30,6 @@ messages. The author's release may have ended that member's evidence, which the 
 On fdc11581 the seed has other steps and passes, without a fix.
 
 On 59303916, 498 of 500 seeds from 5000000800000 pass. 5000000800294 (`plaintext` in `wal`) and 5000000800427 (`silent_jump` in a device stream) were not traced then. The first is in `UntracedHistoryTest`, and the second is [fixed](../bugs/order/gap-overtakes-held-messages.md).
+
+Seed 5000000800294 fails on 5b88faf7 and passes on 1f8934bb. No fix is known, so its test prints `UNEXPECTED PASS` and no longer shows the bug. In the failing trace, d5 is a cache of 8,477 bytes
+with a new store, and the check finds the post in `wal` 91 s after d5 has read it. A guess that is not checked: the post was evicted, and the store had not yet been idle for the 2 s after which it deletes `wal`.
