@@ -82,3 +82,50 @@ The earlier checker makes the same four reports.
 
 Each of the 89 kinds was caused by its mutation: 86 on 571001, 571002 or 571004, `sync_false_caught_up` and `notification_missing` on 571003, and `early_eviction` on 571006.
 The five new kinds of `storage_checks.py` have fired only on mutations. The mutations of the narrowed rules add the fault that used to excuse them.
+
+## From 0220f406 to a422d3aa
+
+Another model that wrote none of these changes read the diffs of the existing tests, the checkers and the fleet runner. It ran only what the tables say, and no script.
+Between 0220f406 and ded54f90 it read the tests named below. Signatures and added cases are omitted again.
+
+### Weaker
+
+| Change | Verdict |
+| --- | --- |
+| 5 s between a replay's batches at a run's end (7138423e) | It applied to every node, though only one that catches up is throttled. The 2 s are back for a device that is `caughtUp` from 5 s before its last batch, and `DeviceStreamCheckTest` has both cases. For the others it stays weaker, and follows the delay that `library.md` now documents. The runner also waits up to 4 s longer after a replay. |
+| The runner's buffered record (24e1a6a5) | `FleetIT` kills a runner, and the checker never required the receipts of the lost 200 ms. The gain was not measured, so the buffer is removed. `RunRecordTest` passes. |
+| An author answers on the live lane (802b3441) | `FakeLink` limits only the bulk lane, so four tests lost their slow link without a change to them. One of `SyncStateTest` failed on its premise, and has the limit on both lanes now; the reader wrote that change. `resumesFetchBelowFloorAfterRestartedComparisons`, `fetchesForkIfEachResponseArrivesAfterItsTimeout` and `fetchesSlowCoveredBranch...` pass with that limit too. A probe of the fake link found no other in 25 classes that limit it. |
+| The threshold of 128 messages (ee62cea8) | No test changed, but the product kept a wrong `caughtUp` so that `SlowAuthorTest` passed. That test [no longer depends on it](../bugs/order/indirect-follower-claims-caught-up.md). The threshold is removed, and the expected failure of `IndirectSourceTest` is a test. |
+| `SaturatedUplinkTest` behind a symmetric NAT (95fbeefe) | A passing case became an expected failure, with its seed and limit, and was listed as a known issue. It is a test again after a fix of the product, and passes. |
+| `PageCheck` (b374f23b) | No promise gives the 20 s, and the timeout stays finite. But it grows by all channels' posts on the slowest link, even if the page does not use that link. Not tightened. |
+| The excuse `attachment_stored_during_replacement` | Any return to `stored` was reported, although a holder's lost copy must cause one. Each lost disk now excuses one, and the limit of 60 s is new. A backup from before the first `saved` reply counts as lost even if it has the copy. |
+| The firewall's read pauses (a8711736) | Rates, queues and losses still apply to each packet. But a process that gets no CPU time during a pause now has its packets at their sending times, not as one burst into the queue. That is closer to a real link, and more lenient than the firewall of 0.2.0. |
+
+### As strict or stricter
+
+| Change | Verdict |
+| --- | --- |
+| `uplink_capacity` (729b825e) | No demand is higher than before and the supply is the same, so it exempts no further return. `beyond_nat_mappings_count` exempts nothing. `CapacityCheckTest` passes. |
+| `DesugaredJarIT` | It links every class of the rewritten packages, not only the lambdas and their hosts. The linking was always the check, not the list of methods. |
+| `SequenceJumpCheck` (6f613fa1) | The same for a feed without a fork. After one it misses only a jump to a number that the reader has passed on another branch. |
+| `UnwritableDisks` (05837286) | It omits only a read-only disk whose store has no lock and no post. The random draws are the same. |
+| `clock_support.py` (63b7f08a) | The scripts' three days now pass on the boot clock too, without which nothing is pruned. No assertion changed. |
+| `FakeLink.isCongested` | It is true for a suspected link, as in `ActiveLink`. |
+| `LargeChannelRecruitTest`, `SharedRelayTest`, `DownlinkTest`, `PacketBundlerTest`, `LambdaDesugarerTest` | The earlier cases and limits remain. |
+| `open.txt` | Two scripts must now pass. |
+| `UntracedHistoryTest` (e40e6eff) | An expected failure that no longer reached its case is replaced by `HeldFeedGapTest`, which the reader did not read. Its seed runs nowhere now. |
+
+### Passing by their seeds
+
+- `SlowAuthorTest` exceeds its limit of 1.5 in 2 of 24 runs with seeds 1 to 8: 1.86 and 1.80.
+- `SharedRelayTest` with a queue of 21 ms passes, but [its cause of failure remains](../decisions/last-punch.md), and no expected failure or known issue shows it.
+
+### The product's paced and postponed work
+
+The reader also read `MaintenancePacer` and its users, `EvidenceStore`, the postponed scans, the skipped state updates and the delayed syncs. It found no lost evidence, and no missed event that gives a wrong claim.
+Tests on fake links showed two bugs of a422d3aa.
+
+- After a postponed scan, a channel is `caughtUp` for 0.7 s although a header named a missing saved post over 15 s before. `finishPostponedScan` moves an author's next candidate up without resolving it.
+- A metered author serves up to 128 own messages to an eager peer, although others hold them: 6.0 MB, against 60 KB without 802b3441's live lane.
+
+By reading only: 0.2.0 does not read the chunks of `EvidenceStore`, so it would lack that evidence on a store that this build has left amid a large backlog.
