@@ -236,6 +236,7 @@ class FloorReasonTest extends RetentionFleet {
     FakeDevice phone = addSinceFollower();
     fleet.linkDevices(phone, author);
     author.findLink(phone).bulkBytesPerMilli = 100;
+    author.findLink(phone).isEachResponseLimited = true;
     phone.service.setSince(CHANNEL, 2);
     fleet.advanceTime(6_000);
     assertThat(phone.getLog().getMessageCount()).isBetween(3L, 150L);

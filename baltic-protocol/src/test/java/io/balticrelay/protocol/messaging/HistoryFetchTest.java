@@ -335,6 +335,7 @@ class HistoryFetchTest extends RetentionFleet {
     long mergeId = createMergedFork(1, 22).get(22);
     FakeDevice phone = addPhoneThatExcludesHistory(laptops.subList(0, holderCount));
     phone.links.forEach(link -> link.reverse.bulkBytesPerMilli = 24);
+    phone.links.forEach(link -> link.reverse.isEachResponseLimited = true);
 
     phone.service.setSince(CHANNEL, 0);
     fleet.advanceTime(180_000);
@@ -349,6 +350,7 @@ class HistoryFetchTest extends RetentionFleet {
 
     fleet.linkDevices(phone, author);
     author.findLink(phone).bulkBytesPerMilli = BULK_BYTES_PER_MILLI;
+    author.findLink(phone).isEachResponseLimited = true;
     fleet.advanceTime(600_000);
 
     assertThat(phone.getLog().getMessageCount()).isEqualTo(2_002);
