@@ -313,7 +313,12 @@ final class DependencyEvidence {
   void finishPostponedScan() {
     if (isScanPostponed) {
       isScanPostponed = false;
+      // A scan only moves nextCandidates into candidates, and the second one resolves them.
+      boolean hasNextCandidate = !nextCandidates.isEmpty();
       scanCandidates();
+      if (hasNextCandidate) {
+        scanCandidates();
+      }
     }
   }
 

@@ -113,6 +113,50 @@ class DependencyEvidenceTest {
     assertThat(reader.store.openLog(JOBS).getMessageCount()).isEqualTo(1_000);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {13_000, 14_000, 15_000})
+  void claimsNothingIfAPostponedScanReplacesACandidateWithTheNext(int waitMillis) {
+    FakeDevice source = fleet.addDevice(DeviceClass.LAPTOP);
+    source.service.followChannel(JOBS);
+    for (int index = 0; index < 2_000; index++) {
+      FakeAuthenticator signer = FakeAuthenticator.createForIndex(1_000 + index, fleet.scheduler);
+      Post post = fleet.createPost(1_000);
+      source.store.openLog(JOBS).appendRange(signer.signPosts(JOBS, 1, Hash.ZERO, List.of(post)));
+    }
+    fleet.linkDevices(source, fleet.addDevice(DeviceClass.LAPTOP));
+    author.service.followChannel(JOBS);
+    jobHolders.forEach(holder -> holder.service.followChannel(JOBS));
+    FakeDevice partialHolder = fleet.addDevice(DeviceClass.LAPTOP);
+    partialHolder.service.followChannel(JOBS);
+    fleet.linkToAll(author, jobHolders);
+    fleet.linkToAll(author, chatHolders);
+    fleet.linkDevices(author, partialHolder);
+    fleet.linkDevices(reader, chatHolders.get(1));
+    fleet.advanceTime(20_000);
+    reader.service.followChannel(JOBS);
+    fleet.linkDevices(reader, source);
+    source.findLink(reader).bulkBytesPerMilli = 30;
+    fleet.advanceTime(1_000);
+    for (int index = 0; index < 2; index++) {
+      author.service.postMessage(JOBS, fleet.createPost(10), failure -> {});
+      fleet.advanceTime(1_000);
+      author.postMessage();
+      fleet.advanceTime(1_000);
+      partialHolder.disconnect();
+    }
+    fleet.advanceTime(waitMillis);
+    fleet.linkDevices(reader, partialHolder);
+    fleet.advanceTime(2_580);
+    source.findLink(reader).bulkBytesPerMilli = 1_000_000;
+
+    for (int index = 0; index < 1_000; index++) {
+      fleet.advanceTime(10);
+      assertThat(getJobsState()).isNotEqualTo(SyncState.CURRENT);
+    }
+
+    assertThat(reader.store.openLog(JOBS).getMessageCount()).isEqualTo(2_001);
+  }
+
   @Test
   void ignoresUnsavedDependency() {
     postJobAndChat(false);
