@@ -118,6 +118,22 @@ public final class VirtualProcess implements Scheduler {
     }
   }
 
+  /**
+   * If the process is throttled, runs {@code task} at the present end of that throttle, even if the
+   * throttle is extended. A dead, paused or suspended process skips it.
+   */
+  public void scheduleAtThrottleEnd(Runnable task) {
+    if (throttledUntilMicros != Long.MIN_VALUE) {
+      loop.schedule(
+          throttledUntilMicros,
+          () -> {
+            if (isAlive && !isPaused && !isSuspended) {
+              task.run();
+            }
+          });
+    }
+  }
+
   public boolean isSuspended() {
     return isSuspended;
   }
