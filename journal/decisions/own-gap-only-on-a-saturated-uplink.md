@@ -15,3 +15,7 @@ The limit restores the earlier behavior of fast authors. It also changes the run
 
 Also tried: without the rule that merge links replace no others, `SlowHubTest` passes, but that rule fixes a split. Suspending it only on a congested member did not help.
 Not tried: staggering the retirement of replicas, which would give a follower time to replace each link.
+
+With the limit, `ProcessorShortageTest.membersThatTrailLiveMessagesBecomeCaughtUp` failed: one member trailed by 120 to 200 messages and made no claim for 33 s.
+It passes with the state update after each response restored, so the optimization that skipped that update amid a backlog is reverted. The trace does not prove that the skipped updates were the cause.
+Applying the live lane also to CPU-limited authors did not help.

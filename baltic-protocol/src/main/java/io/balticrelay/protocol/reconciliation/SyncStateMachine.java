@@ -132,12 +132,6 @@ final class SyncStateMachine {
     return phase == Phase.COMPARING || (phase == Phase.FETCHING && !barrier.isEmpty());
   }
 
-  /** Returns whether no claim can be made before further offered messages have been fetched. */
-  boolean isBarrierPending() {
-    return (phase == Phase.COMPARING && missingFeeds.getDueCount() > MAX_IN_FLIGHT_COUNT)
-        || (phase == Phase.FETCHING && !isBarrierReached());
-  }
-
   /** Requires a new comparison. The caller has voided the earlier ones. */
   void resetState() {
     confirmedMillis = hasResumed() ? -1 : confirmedMillis;
@@ -450,15 +444,6 @@ final class SyncStateMachine {
     return barrier.isEmpty();
   }
 
-  private boolean hasVerifiedOffers() {
-    for (ChannelPeer source : verifiedSources) {
-      if (missingFeeds.hasUnexpiredOffers(source)) {
-        return true;
-      }
-    }
-    return false;
-  }
-
   private void publishState() {
     SyncState previous = channel.getSyncState();
     boolean isDue = isFetching() && missingFeeds.getDueCount() > 0;
@@ -468,7 +453,9 @@ final class SyncStateMachine {
       boolean isRequired = channel.isOwnFeedIncomplete() || evidence.hasRequiredMessage();
       state = isRequired ? SyncState.BEHIND : SyncState.UNKNOWN;
     }
-    channel.setHasBacklog(hasEvidence || (isDue && hasVerifiedOffers()));
+    channel.setHasBacklog(
+        hasEvidence
+            || (isDue && verifiedSources.stream().anyMatch(missingFeeds::hasUnexpiredOffers)));
     // Each change costs a status on every link, and an overloaded member has several a second.
     // Between the expiry of a source's offers and its report, nothing else keeps the peers waiting.
     boolean isTrailing =
