@@ -34,6 +34,7 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [Backfill](decisions/backfill.md)
 - [Which links carry the pushes](decisions/broadcast-tree.md)
 - [The broker as the relay of last resort](decisions/broker-tunnels.md)
+- [CPU time of the work for each message](decisions/bulk-path-cpu.md)
 - [A source whose link is busy with comparisons is within reach](decisions/busy-source-is-within-reach.md)
 - [Scheduling a catch-up](decisions/catch-up-scheduling.md)
 - [When a channel is current](decisions/catch-up-state.md)
@@ -60,6 +61,8 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [Keep dependency evidence for each branch](decisions/evidence-for-each-branch.md)
 - [A quick test loop, and one contract for the three logs](decisions/fast-tests.md)
 - [One class decides where a feed starts](decisions/feed-bounds.md)
+- [A return's CPU time for each feed, source and request](decisions/feed-cpu.md)
+- [The fixed CPU time of a return](decisions/fixed-cpu-time.md)
 - [The fleet runner](decisions/fleet-runner.md)
 - [Floors that explain themselves](decisions/floor-reasons.md)
 - [The formats of release 0.2](decisions/formats-2.md)
@@ -73,6 +76,7 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [Three round trips to the first backlog byte](decisions/join-round-trips.md)
 - [Joining, and keeping the overlay random under the broker rule](decisions/joining-and-walks.md)
 - [Claims that hold only on a LAN](decisions/lan-only-claims.md)
+- [The last punch of a small NAT: the faults are corrected, and the violations stay](decisions/last-punch.md)
 - [Leases, resting phones and suspensions](decisions/leases-and-resting-phones.md)
 - [The library's reading and posting API](decisions/library-api.md)
 - [Second reading of five impossibility arguments](decisions/limits-second-reading.md)
@@ -89,8 +93,11 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [Links in a channel whose carriers are mostly no holders](decisions/non-holder-links.md)
 - [One vector, and the first request in the first flight](decisions/one-vector.md)
 - [An author's evidence of expired posts, when every floor is lost](decisions/own-evidence-without-floor.md)
+- [An author uses the live lane for a gap only on a saturated uplink](decisions/own-gap-only-on-a-saturated-uplink.md)
 - [What an author knows of its own posts](decisions/own-posts.md)
+- [Ticks that scan only when there is work](decisions/paced-ticks.md)
 - [A paced transport in place of QUIC](decisions/paced-transport.md)
+- [The CPU time of packets and wake-ups](decisions/packet-cpu.md)
 - [Repair from the passive view](decisions/passive-view.md)
 - [Pages from peers](decisions/peer-pages.md)
 - [A removal holds until an addition names it](decisions/permanent-removals.md)
@@ -114,6 +121,7 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [Readable private posts](decisions/readable-private-posts.md)
 - [Catch-up on real processes](decisions/real-catch-up.md)
 - [Rebuilding an index when its log opens](decisions/rebuild-at-opening.md)
+- [Relays measure what they deliver, and catch-ups use every source that they have](decisions/relay-uplinks.md)
 - [Repeats at a cache that has dropped tombstones](decisions/repeats-at-caches.md)
 - [Report only what is durable, and end no wait while its source progresses](decisions/report-only-what-is-durable.md)
 - [Request pipelines](decisions/request-pipelines.md)
@@ -141,6 +149,7 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [Links that outlived their other end](decisions/stale-packets.md)
 - [Stalls taken for congestion (open)](decisions/stalls-as-congestion.md)
 - [BBR after the draft](decisions/standard-bbr.md)
+- [What is left of starvation after the clock](decisions/starved-fleets.md)
 - [Returns without enough CPU time](decisions/starved-returns.md)
 - [A store that does not age](decisions/store-index.md)
 - [The store's stalls and its CPU time](decisions/store-stalls-and-cpu.md)
@@ -172,6 +181,7 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [The final recorded check](measurements/final-recorded-check.md)
 - [The first simulated reports, as they were](measurements/first-simulations.md)
 - [From 10 to 1,000 one-core machines](measurements/fleet-scale.md)
+- [The main job at full size, after 0.2.0](measurements/full-size-after-0.2.0.md)
 - [What punches and handshakes cost](measurements/handshake-cpu.md)
 - [Traces of the failing random histories](measurements/history-traces.md)
 - [Store 5 on 100 one-core machines](measurements/hundred-machines.md)
@@ -192,6 +202,7 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [Tests that were replaced after release 0.2.0](measurements/replaced-tests-after-0.2.0.md)
 - [Second reading of the replaced tests](measurements/replaced-tests-verdicts.md)
 - [Replaced tests](measurements/replaced-tests.md)
+- [Mass returns and scarce relays, on one build](measurements/scarce-paths-after-0.2.0.md)
 - [Second readings of changed fault tests](measurements/second-readings.md)
 - [Security reviews](measurements/security-reviews.md)
 - [Does the simulator agree with real processes?](measurements/simulator-agreement.md)
@@ -397,6 +408,7 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 ## Bugs: network
 
 - [Replayed beacons kept two dead directories elected](bugs/network/beacon-replay.md)
+- [A catch-up stayed on a full relay while another was idle](bugs/network/catch-up-keeps-full-relay.md)
 - [The checker counted a broken link as working after a rebind](bugs/network/checker-replaced-link-after-rebind.md)
 - [A contact that had replied was not dialed after an outage](bugs/network/configured-contact-never-redialed.md)
 - [A congested hub grafted more and more parents](bugs/network/congested-hub-grafted-more-parents.md)
@@ -430,26 +442,36 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [Two components on one LAN never compared their roots](bugs/network/lan-roots-never-compared.md)
 - [Entries of other LANs filled the LAN table](bugs/network/lan-table-full.md)
 - [A phone far from the roots never used its route](bugs/network/large-island-one-uplink.md)
+- [A source that responded after 30 s was never asked again](bugs/network/late-source-stays-stalled.md)
 - [A starved dialer reported a link that its peer had never opened](bugs/network/link-reported-before-first-frame.md)
 - [Two lossy phones made the contacts drop all UDP](bugs/network/lossy-phones-disable-udp.md)
 - [A link stayed open at one end while its control lane was stuck](bugs/network/lost-control-frame-half-done.md)
 - [A lost side branch kept a reader behind](bugs/network/lost-side-branch-keeps-reader-behind.md)
 - [Beacons of 512 channels filled an uplink of 250 kbit/s](bugs/network/many-channels-slow-uplink.md)
+- [A member that merged two components left its own](bugs/network/merge-links-replaced-former-links.md)
+- [A metered author served the backlog of its own feed](bugs/network/metered-author-serves-own-backlog.md)
 - [A contact that moved with its name stayed isolated](bugs/network/moved-contact-name.md)
 - [The NAT check could fail by chance](bugs/network/nat-check-fails-by-chance.md)
 - [One address could occupy all handshake slots](bugs/network/one-address-takes-handshake-slots.md)
 - [Open invites made a contact refuse every link](bugs/network/open-invites-refuse-links.md)
 - [After a long outage, the cycle through the contacts took over a minute](bugs/network/outage-with-dead-contacts.md)
+- [A slow author's pushes starved the response that its child needed first](bugs/network/own-gap-starves-behind-pushes.md)
 - [A process short of CPU time took its own stalls for network faults](bugs/network/own-stalls-blamed-on-peers.md)
 - [Links carried only heartbeats below the base MTU](bugs/network/path-mtu-shrinks.md)
 - [The stalls of peers lowered the uplink's estimate for a minute](bugs/network/peers-stalls-lower-uplink-capacity.md)
+- [A relay behind a policer kept no limit, and a policed source kept the class of its probe](bugs/network/policed-relay-starves-tcp.md)
 - [A restart forgot the punch budget](bugs/network/punch-budget-restart.md)
 - [A recovered contact was overloaded again by redials](bugs/network/recovered-contact-overloaded-again.md)
+- [A weak relay lost control of its modem's queue](bugs/network/relay-limit-oscillates.md)
 - [Nobody dialed a new contact at a revoked one's address](bugs/network/revoked-contact-replaced.md)
 - [Returns through one saturated relay missed their deadline](bugs/network/saturated-relay.md)
+- [A return behind a saturated uplink needed 24 s to reach its rate](bugs/network/saturated-uplink-slow-start.md)
 - [A phone behind a symmetric NAT misses 60 s under a saturated uplink (open)](bugs/network/saturated-uplink-symmetric-nat.md)
 - [The roots of a joiner's second contact were discarded](bugs/network/second-contact-never-compared.md)
+- [The simulator took a burst of frames for a pause](bugs/network/simulated-burst-looked-like-a-pause.md)
 - [Phones that returned together at a site claimed `caughtUp` eight hours behind](bugs/network/site-return-claims-caught-up.md)
+- [A site behind a satellite link filled its own uplink for other phones](bugs/network/site-serves-over-weak-uplink.md)
+- [A source that was once too slow stayed idle to the end](bugs/network/skipped-source-stays-idle.md)
 - [Two failed dials of a holder counted as an empty search](bugs/network/stale-route-confirms-follower.md)
 - [A shortage of CPU time lowered the uplink's estimate for minutes](bugs/network/stall-lowers-uplink-capacity.md)
 - [Stalls throttled the dials of silent contacts](bugs/network/stalls-throttle-contact-dials.md)
@@ -489,6 +511,7 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [Retries of two branches leave a dependency above its message](bugs/order/forked-retries-raise-bound.md)
 - [Full disk false caught up](bugs/order/full-disk-false-caught-up.md)
 - [A full disk could not record its backlog](bugs/order/full-disk-restart-forgets-backlog.md)
+- [A gap overtakes held messages](bugs/order/gap-overtakes-held-messages.md)
 - [A follower claimed `caughtUp` while its neighbor waited for a slow holder](bugs/order/indirect-follower-claims-caught-up.md)
 - [Inherited dependency caught up](bugs/order/inherited-dependency-caught-up.md)
 - [A follower without a link in its channel claimed `caughtUp`](bugs/order/isolated-follower-caught-up.md)
@@ -515,6 +538,7 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [Other channel ignores own evidence](bugs/order/other-channel-ignores-own-evidence.md)
 - [Paused author no release](bugs/order/paused-author-no-release.md)
 - [Paused preview caught up](bugs/order/paused-preview-caught-up.md)
+- [A claim followed a postponed scan that left a candidate unresolved](bugs/order/postponed-scan-skips-next-candidate.md)
 - [A power loss gives a post a second clock (fixed)](bugs/order/power-loss-changes-clock.md)
 - [A power loss after a start with a truncated segment changed offsets](bugs/order/power-loss-shortens-damaged-log.md)
 - [A slow phone is `caughtUp` after two members' offers have expired](bugs/order/presumed-offer-false-caught-up.md)
@@ -555,6 +579,7 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [stale_peers_never_compared](bugs/order/stale-peers-never-compared.md)
 - [The device stream took a stopped or stale scan for complete](bugs/order/stale-scan-passes-predecessors.md)
 - [The list of unsaved posts ends early, or has saved posts](bugs/order/stored-list-is-inexact.md)
+- [A link without any frame kept `caughtUp`](bugs/order/unconfirmed-link-keeps-claim.md)
 - [Messages that were stored without offsets returned after their pruning](bugs/order/undelivered-prefix-fetched-again.md)
 - [Unfollow during merge stops device stream](bugs/order/unfollow-during-merge-stops-device-stream.md)
 - [Unopened channel breaks post order](bugs/order/unopened-channel-breaks-post-order.md)

@@ -19,3 +19,6 @@ Not tried: staggering the retirement of replicas, which would give a follower ti
 With the limit, `ProcessorShortageTest.membersThatTrailLiveMessagesBecomeCaughtUp` failed: one member trailed by 120 to 200 messages and made no claim for 33 s.
 It passes with the state update after each response restored, so the optimization that skipped that update amid a backlog is reverted. The trace does not prove that the skipped updates were the cause.
 Applying the live lane also to CPU-limited authors did not help.
+
+`AttachmentSchedulingTest.catchUpGetsTheDownlinkAndTheGetSurvives` failed once at 128 kbit/s before that revert, with 196,608 bytes against a limit of 190,000, and passed alone. After it, 30 runs in one JVM
+all had 131,072. The failure is not explained.
