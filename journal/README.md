@@ -206,6 +206,7 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [Second readings of changed fault tests](measurements/second-readings.md)
 - [Security reviews](measurements/security-reviews.md)
 - [Does the simulator agree with real processes?](measurements/simulator-agreement.md)
+- [Speed after 0.2.0, against both releases](measurements/speed-after-0.2.0.md)
 - [Failures that are not traced yet](measurements/untraced-failures.md)
 - [Where the time of a return goes](measurements/where-the-time-goes.md)
 - [Workloads of other shapes](measurements/workload-shapes.md)
