@@ -513,6 +513,7 @@ the code of its time, and the [documentation](../README.md#documentation) descri
 - [Full disk false caught up](bugs/order/full-disk-false-caught-up.md)
 - [A full disk could not record its backlog](bugs/order/full-disk-restart-forgets-backlog.md)
 - [A gap overtakes held messages](bugs/order/gap-overtakes-held-messages.md)
+- [Twelve `gap` violations in a starved fleet (open, untraced)](bugs/order/gaps-in-a-starved-fleet.md)
 - [A follower claimed `caughtUp` while its neighbor waited for a slow holder](bugs/order/indirect-follower-claims-caught-up.md)
 - [Inherited dependency caught up](bugs/order/inherited-dependency-caught-up.md)
 - [A follower without a link in its channel claimed `caughtUp`](bugs/order/isolated-follower-caught-up.md)

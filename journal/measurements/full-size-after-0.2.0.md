@@ -23,7 +23,7 @@
 | The nodes' CPU time, s | 21,291 | 18,272 |
 | The machines' fixed loop during those returns, s | 0.156 | 0.142 |
 
-The second machines were 9% faster, and a tenth of the first ran a profiler, so the product's gain is about half of the 14 to 20% here.
+The second machines were 9% faster, and a tenth of the first ran a profiler, so the product's gain is less than the 14 to 20% here.
 [The comparison on one machine](speed-after-0.2.0.md) is more exact.
 
 The first run's profile of all processes was flat. The compiler had 13%, the event loop outside the product's code 12%, the write-ahead log 5%, calls through interfaces and vtables 5%,
@@ -77,7 +77,7 @@ once the socket has been read to its end without a packet of that peer.
 
 - **The cost of running nodes, on the slowest machines.** There the 14 or so running nodes and their packets fill both cores before any return starts. A live message costs the same as in 0.2.0
   ([the ticks](../decisions/paced-ticks.md), [the packets](../decisions/packet-cpu.md)), so the tail stays until that is halved.
-- **A return's CPU time fell by about a tenth, not by half.** The work on the start, the ticks, the feeds, the bulk path and the packets each gained a few percent. The compiler has a quarter, and every threshold trades it for the interpreter
+- **A return's CPU time fell by a fifth, not by half** ([beside 0.2.0](speed-after-0.2.0.md)). The work on the start, the ticks, the feeds, the bulk path and the packets each gained a few percent. The compiler has a quarter, and every threshold trades it for the interpreter
   ([the fixed cost](../decisions/fixed-cpu-time.md)). My wrong guess was that unused features and deferrable upkeep were large: attachments cost 7 ms, and pruning, polls, scrubbing and serving 2% together.
 - **Dials did not fall.** The run has 4.5 million dials of contacts, as 0.2.0's had, or about 390 for each device that ran. I did not separate the partition's from those of dead contacts.
 
