@@ -12,3 +12,5 @@ No run has a half-open link, and the longest isolation is 8.5 s. `uplink_capacit
 
 **The mass returns are still late.** 0.2.0 was not run on these seeds, and its checker exempted more, so its 4 to 24 violations in a run do not compare with these 0 to 15.
 On three other seeds of `morning`, with the corrected checker on both sides, the punches' rules left the count at 18 against 17. I did not trace these runs' late returns.
+
+`scripts/run_slow_bugs.sh slow-uplink burst` ran once on `6c9e0c90`, as real processes on a busy host. Neither case had a violation.
